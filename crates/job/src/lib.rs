@@ -94,4 +94,6 @@ pub struct Series {
     pub is_hurried: bool,
     /// The boxes keep its work at least so long, unless they are told to forget it.
     pub lasts: Duration,
+    /// The files that come from then on are the last. The segments take those in by themselves, without waiting for the job.
+    pub closes_in: Option<Duration>,
 }

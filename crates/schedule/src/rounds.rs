@@ -173,6 +173,7 @@ async fn round_if_due(
     let round = |mut spec: JobSpec| {
         if let Some(series) = &mut spec.series {
             (series.is_hurried, series.always_overhears) = (is_hurried, series.always_overhears || is_air_short);
+            series.closes_in = (outlook.close_unix_ms - turn.unix_ms()).try_into().ok().map(Duration::from_millis);
             series.lasts = Duration::from_millis(
                 (outlook.close_unix_ms - now_unix_ms + RECENT_WINDOWS as i64 * outlook.window_ms).unsigned_abs(),
             );

@@ -20,7 +20,7 @@ pub fn run(bytes: &[u8]) {
     }
     for flash_copies in [FlashCopies::None, FlashCopies::One, FlashCopies::All] {
         let policy = PackPolicy::new(&VaultConfig { flash_copies, memory_bytes_max: 1 << 20, ..Default::default() });
-        if let Ok((kept, _)) = own_pack(bytes, NodeId(1), |_| None, &Default::default(), &policy) {
+        if let Ok((kept, _)) = own_pack(bytes, (NodeId(0), NodeId(1)), |_| None, &Default::default(), &policy) {
             read_pack(&kept.pack);
         }
     }

@@ -118,7 +118,7 @@ pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu, listener: Listener, ros
         let ((shelf, cpu), listener, rosters) = (parts(), listener.clone(), rosters.clone());
         async move {
             let (policy, is_small) = (shelf.policy.clone(), request.len() <= INLINE_BYTES_MAX);
-            let build = move || own_pack(&request, me, |it| rosters.restore(origin, it), &listener, &policy);
+            let build = move || own_pack(&request, (origin, me), |it| rosters.restore(origin, it), &listener, &policy);
             let kept: Kept = match if is_small { build() } else { cpu.brief(build).await } {
                 Ok((pack, is_unhurried)) => shelf.keep(pack, is_unhurried.then_some(origin), &cpu).await,
                 Err(refusal) => Err(refusal),
@@ -141,7 +141,7 @@ pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu, listener: Listener, ros
 /// And whether it is unhurried.
 pub fn own_pack(
     request: &[u8],
-    me: NodeId,
+    (origin, me): (NodeId, NodeId),
     restore: impl FnOnce(Abridged) -> Option<Vec<Bytes>>,
     listener: &Listener,
     policy: &PackPolicy,
@@ -152,7 +152,7 @@ pub fn own_pack(
         Chunks::Whole(chunks) => chunks,
         Chunks::Abridged(abridged) => restore(abridged).ok_or(Refusal::OutOfStep)?,
     };
-    listener.tell(topic, object.digest, &chunks);
+    listener.tell(topic, origin, &object, &chunks);
     let keeper = object.placement.keepers.iter().find(|keeper| keeper.node == me).filter(|_| object.placement.k > 0);
     Ok((policy.pack(&object, &manifest, &chunks, *keeper.ok_or(Refusal::Malformed)?, job, copies), is_unhurried))
 }

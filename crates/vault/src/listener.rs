@@ -4,14 +4,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use xorcast_model::Digest;
+use xorcast_model::{Digest, NodeId, Object};
 
 use crate::Vault;
 
 /// An object that its origin has given a topic.
 pub struct Broadcast<'a> {
     pub topic: Digest,
-    pub digest: Digest,
+    pub origin: NodeId,
+    /// Its keepers are only those that are asked in this message.
+    pub object: &'a Object,
     pub chunks: &'a [Bytes],
 }
 
@@ -21,9 +23,9 @@ type Hear = Box<dyn Fn(Broadcast<'_>) + Send + Sync>;
 pub(crate) struct Listener(Arc<RwLock<Option<Hear>>>);
 
 impl Listener {
-    pub fn tell(&self, topic: Option<Digest>, digest: Digest, chunks: &[Bytes]) {
+    pub fn tell(&self, topic: Option<Digest>, origin: NodeId, object: &Object, chunks: &[Bytes]) {
         if let Some((hear, topic)) = self.0.read().as_ref().zip(topic) {
-            hear(Broadcast { topic, digest, chunks });
+            hear(Broadcast { topic, origin, object, chunks });
         }
     }
 }

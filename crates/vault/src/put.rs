@@ -166,7 +166,6 @@ impl Vault {
         };
         let hashed = self.0.cpu.brief(move || (Manifest::of(&chunks), chunks));
         let ((first_slot, cell), (manifest, chunks)) = futures::join!(slot, hashed);
-        self.0.listener.tell(topic, manifest.digest(), &chunks);
         let mut boxes_needed = self.boxes_needed(protection);
         // What can be made again does not wait for more boxes than an island has.
         if job.is_some() && self.boxes_up() < boxes_needed {
@@ -237,6 +236,7 @@ impl Vault {
                 },
                 excerpt: None,
             };
+            self.0.listener.tell(content.topic, self.0.link.id(), &object, &content.chunks);
             if content.class == Class::Ingest {
                 self.0.holds.note_put(object.id);
             }

@@ -14,7 +14,7 @@ const ROUTINE_EVENTS_MAX: usize = 200;
 pub struct Timeline<'a> {
     registry: &'a Registry,
     job: Digest,
-    began: Instant,
+    pub began: Instant,
     phase: (Phase, Instant),
     stats: JobStats,
 }

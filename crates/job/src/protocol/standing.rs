@@ -162,6 +162,8 @@ pub struct Terms {
     pub may_overhear: bool,
     /// Results of more bytes stay in their cell.
     pub returned_bytes_max: u64,
+    /// A member gives the order at the close. It knows only its own segment's input, and wants the last of each other's.
+    pub is_ahead: bool,
 }
 
 /// What each order tells all boxes.
@@ -170,6 +172,8 @@ pub struct Briefing {
     pub notes: Option<Notes>,
     /// They keep the standing stage at least so long.
     pub lasts: Duration,
+    /// See [`crate::Series::closes_in`].
+    pub closes_in: Option<Duration>,
     /// No box can have the charter yet.
     pub is_first: bool,
     pub borrower: Option<Borrower>,
@@ -250,6 +254,17 @@ pub struct Announce {
     pub briefing: Briefing,
     pub new_layers: Vec<Layer>,
     pub layering: Option<Vec<(Contents, Slots)>>,
+    pub finality: Finality,
+}
+
+/// How likely an input is to be a window's last. Nothing but time depends on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Finality {
+    #[default]
+    Open,
+    /// Each box of the segment has delivered a file since the close.
+    Delivered,
+    Pinned,
 }
 
 /// Asks a box for what it knows of a standing stage.
@@ -278,7 +293,8 @@ pub struct WhichCharters(pub Digest);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Ask {
     pub charter: CharterId,
-    pub wanted: Contents,
+    /// `None` for the window's last.
+    pub wanted: Option<Contents>,
     /// An input of that segment whose layers the asker has.
     pub known: Contents,
     /// With the new layers' rows for this crew, if they are few.
@@ -290,6 +306,7 @@ pub struct Ask {
 pub struct Delivery {
     pub segment: SegmentId,
     pub whole: Contents,
+    pub is_last: bool,
     pub base: Contents,
     pub layers: Vec<Delivered>,
 }
@@ -306,7 +323,10 @@ pub struct Delivered {
 /// Asks a member to [`Ask`] these segments, and to multicast the answers as [`Deliveries`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Bring {
-    pub asks: Vec<(SegmentId, Ask)>,
+    pub charter: CharterId,
+    pub crew: u16,
+    /// Each as in [`Ask`].
+    pub wanted: Vec<(SegmentId, Option<Contents>)>,
     /// What the answers of all segments should take.
     pub airtime: Duration,
     pub is_urgent: bool,

@@ -23,6 +23,7 @@ struct Open {
     rng: StdRng,
     always_overhears: bool,
     rows_per_file: usize,
+    closes_at: Option<Instant>,
 }
 
 impl Open {
@@ -33,6 +34,7 @@ impl Open {
             rng: StdRng::seed_from_u64(2),
             always_overhears: false,
             rows_per_file: ROWS_PER_FILE,
+            closes_at: None,
         }
     }
 
@@ -59,6 +61,7 @@ impl Open {
             origins: self.cluster.boxes.len(),
             always_overhears: self.always_overhears,
             lasts: Duration::from_secs(900),
+            closes_in: self.closes_at.and_then(|at| at.checked_duration_since(Instant::now())),
             ..Default::default()
         };
         let key = Digest::of(&self.rng.random::<[u8; 8]>());
@@ -487,6 +490,58 @@ impl Open {
             open.deliver(0..30, 300).await;
         }
         open
+    }
+}
+
+impl Open {
+    /// With two rounds, and all its last files but those of these boxes.
+    async fn closed(but: &[usize]) -> Self {
+        let closes_at = Instant::now() + Duration::from_secs(60);
+        let mut open =
+            Self { closes_at: Some(closes_at), ..Self::start(Setup { per_segment: 8, s: 4, ..WIDE }, "group").await };
+        open.round().await;
+        open.deliver(0..40, 300).await;
+        open.round().await;
+        tokio::time::sleep_until(closes_at).await;
+        open.deliver((0..40).filter(|it| !but.contains(it)), 300).await;
+        open
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn segments_take_in_the_last_files_with_no_coordinator_and_the_job_only_collects() {
+    // Without faults, and with the coordinator, delegates and importers lost at once.
+    for lost in [&[][..], &[0, 15, 14, 22, 31, 39]] {
+        let mut open = Open::closed(&[]).await;
+        lost.iter().for_each(|&node| open.cluster.network.pause(NodeId(node)));
+        sleep(Duration::from_secs(3)).await;
+        let (spec, calls) = (open.spec(), open.cluster.calls_across());
+        let stats = open.cluster.check(9, "group", spec).await;
+        let pulls = calls.lock().iter().filter(|it| [30, 31, 54].contains(it)).count();
+        assert!(pulls == 0 && stats.seconds["shuffle"] < 0.02, "{lost:?}: {pulls} pulls, {stats:#?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_pin_counts_whatever_the_segments_took_for_the_last_files() {
+    for event in ["never listed", "listed twice", "a further file", "a box is silent", "a box is late"] {
+        let mut open = Open::closed(if event.starts_with("a box") { &[20] } else { &[] }).await;
+        sleep(Duration::from_secs(2)).await;
+        let last_rows = open.cluster.rows.len() - ROWS_PER_FILE;
+        match event {
+            "never listed" => {
+                open.cluster.objects.pop();
+                open.cluster.rows.truncate(last_rows);
+            }
+            "listed twice" => {
+                open.cluster.objects.extend_from_within(open.cluster.objects.len() - 1..);
+                open.cluster.rows.extend_from_within(last_rows..);
+            }
+            "a further file" | "a box is late" => open.deliver([20], 300).await,
+            _ => {}
+        }
+        let stats = open.job().await;
+        assert!(stats.seconds["shuffle"] < 0.5, "{event}: {stats:#?}");
     }
 }
 

@@ -129,7 +129,7 @@ impl Run<'_> {
             returned_bytes_max: if self.is_round { 0 } else { u64::MAX },
             borrower: Some(Borrower { key, spec }),
             is_as_told: self.is_round,
-            ..Call::of(&Series::default())
+            ..Call::of(&Series::default(), self.timeline.began)
         };
         let mut reaped = self.order(&led, &sources, call).await?;
         if let Some(own) = keeper.filter(|_| reduce != Reduce::Whole) {

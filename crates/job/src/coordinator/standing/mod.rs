@@ -94,7 +94,7 @@ impl Run<'_> {
         let call = Call {
             reduce: if notes.are_results_large || may_print { Reduce::Whole } else { Reduce::Changed },
             returned_bytes_max: if stay { 0 } else { u64::MAX },
-            ..Call::of(&stage.series)
+            ..Call::of(&stage.series, self.timeline.began)
         };
         let reaped = self.order(&led, &sources, call).await?;
         self.use_results(&led, stage.plan, stage.info, (stage.sides, stage.inputs), reaped).await
@@ -169,7 +169,7 @@ impl Run<'_> {
         let Some(sources) = self.sources(stage.inputs) else { return Ok(None) };
         let Some(led) = self.charter_for(stage).await? else { return Ok(None) };
         let reduce = if led.standing.notes.lock().are_results_large { Reduce::Nothing } else { Reduce::Changed };
-        let call = Call { reduce, returned_bytes_max: 0, ..Call::of(&stage.series) };
+        let call = Call { reduce, returned_bytes_max: 0, ..Call::of(&stage.series, self.timeline.began) };
         let Reaped { bundles, load, result_bytes, share_bytes, are_too_large, has_failed, .. } =
             self.order(&led, &sources, call).await?;
         let Charter { standing, maps_once, crews, .. } = &led.standing.charter;

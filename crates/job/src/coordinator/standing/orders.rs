@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::sync::Notify;
+use tokio::time::Instant;
 use xorcast_model::engine::TokenRange;
 use xorcast_model::{NodeId, SegmentId, wire};
 use xorcast_net::Link;
@@ -76,19 +77,22 @@ pub struct Call {
     pub returned_bytes_max: u64,
     pub always_overhears: bool,
     pub lasts: Duration,
+    pub closes_at: Option<Instant>,
     pub borrower: Option<Borrower>,
     /// The input is the one that the segments were last told of, whatever has come since.
     pub is_as_told: bool,
 }
 
 impl Call {
-    pub fn of(series: &Series) -> Self {
-        let Series { always_overhears, lasts, .. } = *series;
+    /// The series is as it was when the job `began`.
+    pub fn of(series: &Series, began: Instant) -> Self {
+        let Series { always_overhears, lasts, closes_in, .. } = *series;
         Self {
             reduce: Reduce::Changed,
             returned_bytes_max: 0,
             always_overhears,
             lasts,
+            closes_at: closes_in.map(|it| began + it),
             borrower: None,
             is_as_told: false,
         }
@@ -247,9 +251,18 @@ impl Run<'_> {
             is_urgent: !self.is_round && call.reduce == Reduce::Changed && is_small && !is_new,
         };
         let may_overhear = !self.is_round || call.always_overhears;
-        let terms = Terms { shuffle: self.job.shuffle, may_overhear, returned_bytes_max: call.returned_bytes_max };
+        let terms = Terms {
+            shuffle: self.job.shuffle,
+            may_overhear,
+            returned_bytes_max: call.returned_bytes_max,
+            is_ahead: false,
+        };
         let notes = call.borrower.is_none().then(|| *standing.notes.lock());
-        let briefing = Briefing { notes, lasts: call.lasts, is_first: is_new, borrower: call.borrower.clone() };
+        // Only the first schedule may take the air and the processors at its close.
+        let closes_in =
+            call.closes_at.filter(|_| !task.is_background).map(|at| at.saturating_duration_since(Instant::now()));
+        let briefing =
+            Briefing { notes, lasts: call.lasts, closes_in, is_first: is_new, borrower: call.borrower.clone() };
         standing.keep_for(call.lasts);
 
         let listing = |segment: SegmentId, is_whole: bool| {

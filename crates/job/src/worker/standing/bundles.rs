@@ -73,6 +73,10 @@ impl Bundles {
             .unwrap_or_default()
     }
 
+    pub fn latest_input(&self, charter: CharterId, crew: u16) -> Option<Input> {
+        self.of_crew(charter, crew, |it| Some(it.input.clone())).into_iter().next()
+    }
+
     /// Those of this segment that the crew has taken in.
     pub fn inputs(&self, charter: CharterId, crew: u16, segment: SegmentId) -> Vec<Contents> {
         self.of_crew(charter, crew, |it| it.input.get(&segment).copied())

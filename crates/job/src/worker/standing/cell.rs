@@ -44,6 +44,11 @@ pub async fn serve(worker: Arc<Shared>, coordinator: NodeId, order: Order) -> Ou
         };
     worker.heed(&standing, briefing)?;
     let (mut announce, mut done, mut unshuffled) = (Announce::of(&standing, briefing), Done::default(), Vec::new());
+    announce.finality = match terms.is_ahead {
+        true => Finality::Delivered,
+        false if task.is_round || briefing.borrower.is_some() || standing.hearing.borrow().is_open() => Finality::Open,
+        false => Finality::Pinned,
+    };
     if let Some((listing, &whole)) = listing.as_ref().zip(input.get(&own)) {
         let knows = |whole| standing.layerings.borrow().own_layering(own, whole).is_some();
         if !knows(whole) && !knows(listing.base) {
@@ -52,12 +57,15 @@ pub async fn serve(worker: Arc<Shared>, coordinator: NodeId, order: Order) -> Ou
         let Some(layers) = layers_of(&worker, &standing, listing, whole, &mut announce, &mut done).await? else {
             return Ok(Answer::ListAll);
         };
-        if let Some(crew) = crew.filter(|&crew| standing.crew(crew).is_ok_and(|it| it.segment == own)) {
+        if let Some(crew) =
+            crew.filter(|&crew| standing.crew(crew).is_ok_and(|it| it.segment == own) && !terms.is_ahead)
+        {
             unshuffled = need_waves(&worker, &standing, crew, layers, terms).await;
         }
     }
     let others = Vec::from_iter(neighbours.into_iter().filter(|&it| it != link.id()));
     let class = if announce.charter.is_some() { Class::Plain } else { Class::Control };
+    let others = if terms.is_ahead && announce.layering.is_none() { Vec::new() } else { others };
     let mut replies = multicall(link, &others, class, &announce);
     if briefing.is_first || briefing.borrower.is_some() || !unshuffled.is_empty() {
         replies = until_most_have(replies, others.len()).await;
@@ -65,13 +73,17 @@ pub async fn serve(worker: Arc<Shared>, coordinator: NodeId, order: Order) -> Ou
     worker.see_out(replies);
 
     let Some(crew) = *crew else { return Ok(Answer::Done(Box::new(done))) };
+    if terms.is_ahead {
+        return work_ahead(&worker, &standing, task, crew).await.map(|()| Answer::Done(Box::new(done)));
+    }
     // A box that has no part in a wave would pull all its rows.
     let task = &Task { is_urgent: task.is_urgent && unshuffled.is_empty(), ..*task };
     let (question, mut brought) = (question(task, crew, input), Brought::default());
     if !bundles::are_current(&worker, task, crew, input) {
+        let wanted = Vec::from_iter(input.iter().map(|(&segment, &whole)| (segment, Some(whole))));
         let shuffling = shuffle(&worker, &standing, task, crew, unshuffled, terms.shuffle);
         (done.load, brought) =
-            try_join(shuffling, exchange::import(&worker, &standing, crew, input, task.is_urgent)).await?;
+            try_join(shuffling, exchange::import(&worker, &standing, crew, wanted, task.is_urgent)).await?;
     }
     done.crew =
         standing.reduces.to(question).get_or_try_init(|| reduce(&worker, &standing, task, crew, input)).await?.clone();
@@ -79,6 +91,25 @@ pub async fn serve(worker: Arc<Shared>, coordinator: NodeId, order: Order) -> Ou
     done.crew.traffic.pulled_across += brought.bytes;
     done.crew.content.take_if(|content| content.len() as u64 > terms.returned_bytes_max);
     Ok(Answer::Done(Box::new(done)))
+}
+
+/// Takes in what each segment says is its last layer, and reduces. If the job pins just that, it finds the answer here.
+async fn work_ahead(worker: &Arc<Shared>, standing: &Standing, task: &Task, crew: u16) -> Outcome<()> {
+    let Some(before) = worker.caches.bundles.latest_input(standing.id, crew) else { return Ok(()) };
+    let brought = exchange::import(worker, standing, crew, before.keys().map(|&it| (it, None)).collect(), true).await?;
+    let (last, finality) = { (standing.layerings.borrow().last.clone(), standing.layerings.borrow().finality) };
+    let last_of = |segment| Some((segment, *brought.input.get(&segment).or(last.get(&segment))?));
+    let Some(input) =
+        before.into_keys().map(last_of).collect::<Option<Input>>().filter(|_| finality != Finality::Pinned)
+    else {
+        return Ok(());
+    };
+    let reducing = async || {
+        let mut reduced = reduce(worker, standing, task, crew, &input).await?;
+        reduced.traffic.pulled_across += brought.bytes;
+        Outcome::Ok(reduced)
+    };
+    standing.reduces.to(question(task, crew, &input)).get_or_try_init(reducing).await.map(drop)
 }
 
 fn question(task: &Task, crew: u16, input: &Input) -> Digest {
@@ -95,6 +126,9 @@ async fn layers_of(
     done: &mut Done,
 ) -> Outcome<Option<Vec<Arc<OwnLayer>>>> {
     let (_turn, own) = (standing.cutting.lock().await, worker.segment()?);
+    if announce.finality == Finality::Delivered && standing.layerings.borrow().finality != Finality::Open {
+        return Ok(Some(Vec::new()));
+    }
     let mut entries: Manifest = wire::decode_compressed(&listing.added)?;
     let is_listed_whole = listing.base == Contents::default() && !entries.is_empty();
     let known = standing.layerings.borrow().own_layering(own, whole).filter(|_| !is_listed_whole);
@@ -126,7 +160,7 @@ async fn layers_of(
     let layering = standing.layerings.borrow().with_slots(&names);
     (announce.new_layers, announce.layering) = (new.iter().map(|it| it.sent.clone()).collect(), Some(layering.clone()));
     new.extend(layers.into_iter().filter(|it| standing.layerings.borrow().own(it.name).is_none()));
-    worker.adopt_layering(standing, new, layering)?;
+    worker.adopt_layering(standing, new, layering, announce.finality)?;
     Ok(standing.layerings.borrow().own_layering(own, whole))
 }
 

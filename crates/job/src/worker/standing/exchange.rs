@@ -3,7 +3,9 @@
 //!
 //! An owner that lacks anything asks for it itself. So nothing here has to succeed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,11 +14,11 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use xorcast_model::{JobError, NodeId, SegmentId};
 use xorcast_net::{Class, Link};
 
-use super::layers::Layering;
+use super::layers::{Layering, Layerings};
 use super::parcels::Parcel;
 use super::rows;
 use super::state::Standing;
@@ -34,8 +36,10 @@ const SEGMENTS_PER_IMPORTER: usize = 8;
 /// Each multicast is answered by every member, so an answer waits this long for others to go with it.
 const BATCH_TIME_MAX: Duration = Duration::from_millis(150);
 const TOLERANCE: Tolerance = Tolerance { factor: 3.0, grace: Duration::from_secs(1) };
+const NO_LIMIT: Tolerance = Tolerance { factor: 1.0, grace: UNKNOWN_TIME_MAX };
+const PING_DELAY_MIN: Duration = Duration::from_millis(50);
 /// A box that has yet to hear of an input holds the question so long. Then another is asked.
-const HOLD: Duration = Duration::from_millis(400);
+const HOLD: Duration = Duration::from_millis(250);
 const CHARTER_WAIT: Duration = Duration::from_millis(50);
 /// Whoever gave the order gives up sooner if that segment has failed. So this only ends work that nobody waits for.
 const UNKNOWN_TIME_MAX: Duration = Duration::from_secs(120);
@@ -89,15 +93,19 @@ pub async fn ask_segment<R: Request, T, F: Future>(
 }
 
 /// The layers of this segment's input, if they are announced soon.
-async fn announced(standing: &Standing, segment: SegmentId, whole: Contents) -> Option<Layering> {
+async fn announced(standing: &Standing, segment: SegmentId, wanted: Option<Contents>) -> Option<(Contents, Layering)> {
+    let find = |known: &Layerings| {
+        let whole = wanted.or_else(|| known.last.get(&segment).copied())?;
+        known.own_layering(segment, whole).and(known.get(segment, whole)).map(|layers| (whole, layers))
+    };
     let mut known = standing.layerings.subscribe();
-    timeout(HOLD, known.wait_for(|it| it.own_layering(segment, whole).is_some())).await.ok()?.ok()?.get(segment, whole)
+    find(&*timeout(HOLD, known.wait_for(|it| find(it).is_some())).await.ok()?.ok()?)
 }
 
 pub async fn answer(worker: Arc<Shared>, Ask { charter, wanted, known, crew }: Ask) -> Outcome<Option<Delivery>> {
     let Ok(standing) = worker.standings.get(charter) else { return sleep(CHARTER_WAIT).map(|()| Ok(None)).await };
     let segment = worker.segment()?;
-    let Some(layering) = announced(&standing, segment, wanted).await else { return Ok(None) };
+    let Some((whole, layering)) = announced(&standing, segment, wanted).await else { return Ok(None) };
     let before = standing.layerings.borrow().get(segment, known);
     let (removed, added) = difference(before.as_deref().unwrap_or_default(), &layering);
     let (base, names) = match before.is_some() && removed.is_empty() {
@@ -117,7 +125,13 @@ pub async fn answer(worker: Arc<Shared>, Ask { charter, wanted, known, crew }: A
         let rows = added.iter().position(|it| it.name == name).and_then(|it| rows.get(it).cloned());
         Delivered { name, slots: standing.layerings.borrow().slots(name), rows }
     };
-    Ok(Some(Delivery { segment, whole: wanted, base, layers: names.into_iter().map(delivered).collect() }))
+    Ok(Some(Delivery {
+        segment,
+        whole,
+        is_last: wanted.is_none(),
+        base,
+        layers: names.into_iter().map(delivered).collect(),
+    }))
 }
 
 /// Of so much of another segment's input, about this much is for the crew.
@@ -139,104 +153,118 @@ pub async fn layering(worker: &Shared, standing: &Standing, segment: SegmentId, 
         return Ok(layering);
     }
     if segment == worker.segment()?
-        && let Some(layering) = announced(standing, segment, wanted).await
+        && let Some((_, layering)) = announced(standing, segment, Some(wanted)).await
     {
         return Ok(layering);
     }
-    let ask = Ask { charter: standing.id, wanted, known: Contents::default(), crew: None };
+    let ask = Ask { charter: standing.id, wanted: Some(wanted), known: Contents::default(), crew: None };
     let (_, delivery) = ask_segment(&worker.env.link, segment, &ask, || sleep(HOLD), |it| it).await?;
     keep(worker, standing, None, vec![delivery]).await?;
     known().ok_or_else(|| Failure::of_box("a segment's layers do not add up to its input"))
 }
 
-/// The delegate's part. It deals these segments among some members, and gives what they have brought.
+/// What this box has been delivered of the segment, if that is what is wanted.
+fn has(known: &Layerings, crew: u16, (segment, wanted): (SegmentId, Option<Contents>)) -> Option<Contents> {
+    let wanted = wanted.or_else(|| known.last.get(&segment).copied());
+    wanted.filter(|wanted| known.delivered.get(&(crew, segment)) == Some(wanted))
+}
+
+/// The delegate's part. A segment always goes to the same member, which then asks it once for any number of orders.
 pub async fn import(
     worker: &Shared,
     standing: &Standing,
     crew: u16,
-    wanted: &Input,
+    mut wanted: Vec<(SegmentId, Option<Contents>)>,
     is_urgent: bool,
 ) -> Outcome<Brought> {
-    let (link, own, mut asks) = (&worker.env.link, worker.segment()?, Vec::new());
-    let last_layer = {
-        let layerings = standing.layerings.borrow();
-        for (&segment, &wanted) in wanted.iter().filter(|it| *it.0 != own) {
-            let known = layerings.delivered.get(&(crew, segment)).copied().unwrap_or_default();
-            asks.extend(
-                (known != wanted).then_some((segment, Ask { charter: standing.id, wanted, known, crew: Some(crew) })),
-            );
-        }
-        layerings.latest(own).1.last().and_then(|&name| layerings.own(name)).map_or(0, |it| it.bytes)
+    let (link, own, shares) = (&worker.env.link, worker.segment()?, standing.crew(crew)?);
+    let own_bytes = {
+        let known = standing.layerings.borrow();
+        wanted.retain(|&it| it.0 != own && has(&known, crew, it).is_none());
+        known.latest(own).1.last().and_then(|&name| known.own(name)).map_or(0, |it| it.bytes)
     };
-    let (shares, own_bytes) = (standing.crew(crew)?, last_layer);
-    let bytes = expected_bytes(standing, shares, own_bytes * asks.len() as u64);
+    let bytes = expected_bytes(standing, shares, own_bytes * wanted.len() as u64);
     let airtime = link.airtime(Some(own), if rows_come_along(standing, shares, own_bytes) { bytes } else { 0 });
-    let Assignment { neighbours, .. } = delegation(link, &worker.neighbours()?);
-    let importers = asks.len().div_ceil(SEGMENTS_PER_IMPORTER).min(neighbours.len());
-    let assignment = |&owner: &NodeId| Assignment { owner, neighbours: neighbours.clone(), bytes: 0 };
-    let assignments = neighbours[..importers].iter().map(assignment).collect();
-    let race =
-        Race { link, assignments, has_stand_ins: true, tolerance: TOLERANCE, pings: is_urgent, is_input_alike: true };
+    // The last boxes are the delegates, and the first are the likeliest to be voters.
+    let mut members = Vec::from_iter(link.grid().nodes_on(own));
+    members.rotate_right(1);
+    members.reverse();
+    let importers = standing.charter.crews.len().div_ceil(SEGMENTS_PER_IMPORTER).min(members.len());
+    let mut parts = BTreeMap::<_, Vec<_>>::new();
+    wanted.into_iter().for_each(|it| parts.entry(members[usize::from(it.0.0) % importers]).or_default().push(it));
+    let Assignment { neighbours, .. } = delegation(link, &members);
+    let assignments =
+        parts.keys().map(|&owner| Assignment { owner, neighbours: neighbours.clone(), bytes: 0 }).collect();
+    let parts = Vec::from_iter(parts.into_values());
+    // A segment that is late with its last files makes no importer late.
+    let tolerance = if parts.iter().flatten().any(|it| it.1.is_none()) { NO_LIMIT } else { TOLERANCE };
+    let race = Race { link, assignments, has_stand_ins: true, tolerance, pings: is_urgent, is_input_alike: true };
     let ask = |Attempt { work, node }, _: &_| {
-        let asks = asks.iter().copied().skip(work).step_by(importers).collect();
-        let request = Bring { asks, airtime: airtime * AIRTIME_PER_BYTE, is_urgent };
+        let (charter, wanted, airtime) = (standing.id, parts[work].clone(), airtime * AIRTIME_PER_BYTE);
+        let request = Bring { charter, crew, wanted, airtime, is_urgent };
         async move { call(link, node, Class::Control, &request).await }
     };
     let all = Vec::from_iter(race.run(ask).await?.done.into_iter().flatten().map(|(_, brought)| brought));
     Ok(Brought { bytes: all.iter().map(|it| it.bytes).sum(), input: all.into_iter().flat_map(|it| it.input).collect() })
 }
 
-pub async fn bring(
-    worker: Arc<Shared>,
-    delegate: NodeId,
-    Bring { asks, airtime, is_urgent }: Bring,
-) -> Outcome<Brought> {
-    let Some(&(_, Ask { charter, crew, .. })) = asks.first() else { return Ok(Brought::default()) };
+pub async fn bring(worker: Arc<Shared>, delegate: NodeId, request: Bring) -> Outcome<Brought> {
+    let Bring { charter, crew, wanted, airtime, is_urgent } = request;
     let (standing, link) = (worker.standing(charter, delegate).await?, &worker.env.link);
-    let (left, began) = (watch::Sender::new(asks.len()), Instant::now());
+    let (left, due_at) =
+        (watch::Sender::new(wanted.len()), Instant::now() + airtime + PATIENCE * u32::from(!is_urgent));
     // Pings would delay the rows until their senders seemed late. So those get their time first.
-    let is_due = || async {
-        let mut left = left.subscribe();
-        let few_are_left = left.wait_for(|&left| is_urgent && left * 2 <= asks.len()).map(drop);
-        drop(
-            timeout(
-                (airtime + if is_urgent { Duration::ZERO } else { PATIENCE }).saturating_sub(began.elapsed()),
-                few_are_left,
-            )
-            .await,
-        );
+    let is_due = |may_be_held: bool| {
+        let (mut left, half) = (left.subscribe(), wanted.len() / 2);
+        async move {
+            sleep(HOLD * u32::from(may_be_held) + PING_DELAY_MIN).await;
+            drop(timeout_at(due_at, left.wait_for(|&left| is_urgent && left <= half).map(drop)).await);
+        }
     };
-    let fetch = async |&(segment, ask): &(SegmentId, Ask)| {
+    // Orders wait for each other's fetches however long those take, or a busy segment would get the same rows several times.
+    // So one for a last layer that is not cut yet must make way for an order that names its input.
+    let is_named = wanted.iter().any(|it| it.1.is_some());
+    let named_before = standing.named_brings.fetch_add(is_named.into(), Relaxed);
+    let must_make_way = || !is_named && standing.named_brings.load(Relaxed) != named_before;
+    let accept = |reply: Option<Delivery>| (reply.is_some() || must_make_way()).then_some(reply);
+    let fetch = async |&(segment, wanted): &(SegmentId, Option<Contents>)| {
         let turn = standing.asking.take((crew, segment)).await;
-        let last = crew.and_then(|crew| standing.layerings.borrow().delivered.get(&(crew, segment)).copied());
-        let answer = match last == Some(ask.wanted) {
-            true => Ok(None),
-            false => ask_segment(link, segment, &ask, is_due, |it| it).await.map(|it| Some(it.1)),
+        let known = standing.layerings.borrow().delivered.get(&(crew, segment)).copied().unwrap_or_default();
+        let (ask, had) = (
+            Ask { charter, wanted, known, crew: Some(crew) },
+            has(&standing.layerings.borrow(), crew, (segment, wanted)),
+        );
+        let answer = match had {
+            Some(whole) => Ok((whole, None)),
+            None => ask_segment(link, segment, &ask, || is_due(wanted.is_none()), accept).await.and_then(|(_, it)| {
+                it.map(|it| (it.whole, Some(it))).ok_or_else(|| Failure::of_box("the segment has no last layer yet"))
+            }),
         };
         left.send_modify(|left| *left -= 1);
-        (turn, segment, ask.wanted, answer)
+        (turn, segment, answer)
     };
-    let (mut fetches, mut brought) = (FuturesUnordered::from_iter(asks.iter().map(fetch)), Brought::default());
+    let (mut fetches, mut brought) = (FuturesUnordered::from_iter(wanted.iter().map(fetch)), Brought::default());
     while let Some(first) = fetches.next().await {
         let mut batch = vec![first];
         batch.extend(fetches.by_ref().take_until(sleep(BATCH_TIME_MAX)).collect::<Vec<_>>().await);
         let (mut turns, mut deliveries) = (Vec::new(), Vec::new());
-        for (turn, segment, wanted, answer) in batch {
+        for (turn, segment, answer) in batch {
             turns.push(turn);
             match answer {
-                Ok(delivery) => {
-                    brought.input.insert(segment, delivery.as_ref().map_or(wanted, |it| it.whole));
-                    let rows = delivery.iter().flat_map(|it| &it.layers).flat_map(|it| it.rows.iter().flatten());
-                    brought.bytes += rows.map(|it| it.len() as u64).sum::<u64>();
+                Ok((whole, delivery)) => {
+                    brought.input.insert(segment, whole);
                     deliveries.extend(delivery);
                 }
                 Err(failure @ Failure::Job(JobError::Query(_))) => return Err(failure),
                 Err(_) => {}
             }
         }
+        let rows = deliveries.iter().flat_map(|it| &it.layers).flat_map(|it| it.rows.iter().flatten());
+        brought.bytes += rows.map(|it| it.len() as u64).sum::<u64>();
         if !deliveries.is_empty() {
             let receivers = worker.neighbours()?;
-            let replies = multicall(link, &receivers, Class::Plain, &Deliveries { charter, crew, deliveries });
+            let replies =
+                multicall(link, &receivers, Class::Plain, &Deliveries { charter, crew: Some(crew), deliveries });
             worker.see_out(until_most_have(replies, receivers.len()).await);
         }
     }
@@ -260,7 +288,8 @@ async fn keep(worker: &Shared, standing: &Standing, crew: Option<u16>, deliverie
     };
     let deliveries = worker.env.cpu.brief(shelve).await?;
     standing.learn(|known| {
-        for Delivery { segment, whole, base, layers } in deliveries {
+        for Delivery { segment, whole, is_last, base, layers } in deliveries {
+            known.last.extend(is_last.then_some((segment, whole)));
             known.delivered.extend(crew.map(|crew| ((crew, segment), whole)));
             let Some(base) = known.get(segment, base).map(|base| known.with_slots(&base)) else { continue };
             known.add(segment, base.into_iter().chain(layers.iter().map(|it| (it.name, it.slots))));

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use itertools::Itertools;
+use tokio::time::timeout_at;
 use xorcast_model::engine::{Query, Slots};
 use xorcast_model::{Digest, SegmentId, wire};
 use xorcast_vault::Broadcast;
@@ -36,7 +37,7 @@ pub struct OwnLayer {
     pub name: Contents,
     pub stage: Digest,
     /// Each with its input.
-    objects: Vec<(u16, Digest)>,
+    pub objects: Vec<(u16, Digest)>,
     pub bytes: u64,
     /// Of where the objects are.
     placement: Digest,
@@ -44,7 +45,7 @@ pub struct OwnLayer {
 }
 
 fn placement_of(entries: &Manifest) -> Digest {
-    Digest::of(&wire::encode(&Vec::from_iter(entries.iter().map(|it| it.object.id).sorted())))
+    Digest::of(&wire::encode(&Vec::from_iter(entries.iter().map(|it| &it.object).sorted_by_key(|it| it.id))))
 }
 
 impl OwnLayer {
@@ -77,6 +78,10 @@ pub struct Layerings {
     shuffled: BTreeSet<Contents>,
     /// By crew and segment, the last input that was delivered to this box.
     pub delivered: BTreeMap<(u16, SegmentId), Contents>,
+    /// What each segment has said is probably its last input.
+    pub last: Input,
+    /// Of this box's segment.
+    pub finality: Finality,
 }
 
 impl Layerings {
@@ -205,7 +210,8 @@ pub fn overhear(worker: &Shared, broadcast: &Broadcast<'_>) {
     for standing in worker.standings.all() {
         let StandingSpec { key, has_slots, .. } = standing.charter.standing;
         for &(input, _) in standing.charter.topics.iter().filter(|(_, topic)| *topic == broadcast.topic) {
-            let heard = worker.caches.overheard.add((key, input, broadcast.digest), broadcast.chunks.to_vec());
+            let heard = worker.caches.overheard.add((key, input, broadcast.object.digest), broadcast.chunks.to_vec());
+            standing.hearing.send_modify(|hearing| hearing.note(input, broadcast));
             let mapper = standing.planner.clone();
             standing.planner.spawn(async move {
                 Outcome::Ok(heard.map(&mapper.env.cpu, mapper.engine().await?.clone(), input, has_slots).await?)
@@ -231,14 +237,25 @@ impl Shared {
         standing: &Standing,
         new: Vec<Arc<OwnLayer>>,
         layering: Vec<(Contents, Slots)>,
+        finality: Finality,
     ) -> Outcome<bool> {
         let (segment, key) = (self.segment()?, standing.charter.standing.key);
         let covered = BTreeSet::from_iter(new.iter().flat_map(|it| &it.objects).map(|&(input, it)| (key, input, it)));
         if !covered.is_empty() {
             self.caches.overheard.cover(|object| covered.contains(object));
             self.drop_idle_layers(standing);
+            if finality == Finality::Delivered {
+                standing.hearing.send_modify(|hearing| hearing.note_ahead(new.iter().map(|it| it.name).collect()));
+            }
+            standing
+                .hearing
+                .send_modify(|hearing| hearing.note_cut(|input, object| covered.contains(&(key, input, object))));
         }
         Ok(standing.learn(|known| {
+            known.finality = known.finality.max(finality);
+            if finality != Finality::Open {
+                known.last.insert(segment, layering.iter().map(|it| it.0).sum());
+            }
             let is_known = known.add_own(segment, new, layering);
             if is_known {
                 known.forget_unused();
@@ -263,7 +280,14 @@ impl Shared {
     pub(super) async fn overheard(&self, standing: &Standing, layer: &OwnLayer) -> Option<MapOutput> {
         let (StandingSpec { key, has_slots, .. }, planner) = (standing.charter.standing, &standing.planner);
         let heard = |&(input, object)| Some((input, self.caches.overheard.get((key, input, object))?));
-        let heard: Vec<_> = layer.objects.iter().map(heard).collect::<Option<_>>()?;
+        let mut hearing = standing.hearing.subscribe();
+        let awaited_until = hearing.borrow().is_awaited_until(layer.name);
+        let heard: Vec<_> = loop {
+            match layer.objects.iter().map(heard).collect() {
+                Some(heard) => break heard,
+                None => timeout_at(awaited_until?, hearing.changed()).await.ok()?.ok()?,
+            }
+        };
         let engine = planner.engine().await.ok()?;
         let maps = heard.iter().map(|(input, it)| it.map(&planner.env.cpu, engine.clone(), *input, has_slots));
         Some(MapOutput::of_standing(engine.clone(), has_slots, try_join_all(Vec::from_iter(maps)).await.ok()?))

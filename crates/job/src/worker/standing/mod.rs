@@ -6,9 +6,12 @@
 //!           owners:   take in the layers that they lack (`rows`), and reduce the slots that changed  (`update`)
 //!           delegate: bundle the results, and leave a copy with every member                         (`bundles`)
 //! ```
+//!
+//! At the close a segment gives itself that order (`closing`), so the job mostly finds its results made.
 
 pub mod bundles;
 mod cell;
+mod closing;
 mod exchange;
 mod layers;
 mod maps;

@@ -177,6 +177,9 @@ pub async fn for_crew(
         standing.learn(|known| known.narrow(layer.name, output.slots()));
         return cut(standing, output, shares).await;
     }
+    if standing.hearing.borrow().is_awaited_until(layer.name).is_some() {
+        return Err(Failure::of_box("the box has missed a file that its neighbours have overheard"));
+    }
     let (stage, parts) = (worker.layer_stage(layer).await?, shares.iter().map(|it| it.len() as u32).collect());
     let wanted = Wanted { ranges: shares.concat(), parts, ..wanted_of(standing, &stage, worker.env.link.id(), &[]) };
     let gatherer = Gatherer::new(&stage, &wanted);

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use xorcast_model::engine::{Slots, TokenRange};
 use xorcast_model::{Digest, NodeId, SegmentId, wire};
 use xorcast_net::Class;
 
+use super::closing::{self, Hearing};
 use super::layers::{Layerings, OwnLayer};
 use crate::attempts::{Attempt, Race};
 use crate::contents::Contents;
@@ -46,13 +48,16 @@ pub struct Standing {
     pub notes: Mutex<Notes>,
     ends_at: Mutex<Instant>,
     pub(super) layerings: watch::Sender<Layerings>,
+    pub(super) hearing: watch::Sender<Hearing>,
     /// Newest first, each with its key.
     borrowers: Mutex<VecDeque<(Digest, Arc<StageState>)>>,
     /// What waves have brought since each share's last update.
     pub(super) traffic: Mutex<BTreeMap<ShareId, TaskTraffic>>,
     /// Orders that cut layers take turns, and so do those that fetch the same rows.
     pub(super) cutting: tokio::sync::Mutex<()>,
-    pub(super) asking: Turns<(Option<u16>, SegmentId)>,
+    pub(super) asking: Turns<(u16, SegmentId)>,
+    /// How often this box has been asked to bring some named input.
+    pub(super) named_brings: AtomicU64,
     pub(super) updates: Answers<Updated>,
     pub(super) reduces: Answers<Reduced>,
 }
@@ -183,10 +188,12 @@ impl Shared {
             notes: Mutex::default(),
             ends_at: Mutex::new(Instant::now() + LASTS_MIN),
             layerings: watch::Sender::default(),
+            hearing: watch::Sender::default(),
             borrowers: Mutex::default(),
             traffic: Mutex::default(),
             cutting: Default::default(),
             asking: Turns::default(),
+            named_brings: AtomicU64::default(),
             updates: Answers(Mutex::default()),
             reduces: Answers(Mutex::default()),
         });
@@ -194,6 +201,7 @@ impl Shared {
         let spare = all.iter().min_by_key(|it| *it.ends_at.lock()).filter(|_| all.len() >= STANDINGS_MAX);
         spare.inspect(|spare| self.drop_standings(|it| it.id == spare.id));
         let standing = self.standings.by_charter.lock().entry(id).or_insert(standing).clone();
+        standing.planner.spawn(closing::run(self.clone(), standing.clone()));
         let (worker, kept) = (self.clone(), standing.clone());
         standing.planner.spawn(async move {
             // Now, so that files can be mapped as they are overheard.
@@ -278,6 +286,7 @@ impl Shared {
 
     pub(super) fn heed(&self, standing: &Standing, briefing: &Briefing) -> Outcome<()> {
         standing.keep_for(briefing.lasts);
+        briefing.closes_in.inspect(|&time| standing.hearing.send_modify(|it| it.expect_close(time.min(LASTS_MAX))));
         briefing.notes.inspect(|&notes| *standing.notes.lock() = notes);
         let (Some(Borrower { key, spec }), mut borrowers) = (&briefing.borrower, standing.borrowers.lock()) else {
             return Ok(());
@@ -293,12 +302,19 @@ impl Shared {
 impl Announce {
     pub(super) fn of(standing: &Standing, briefing: &Briefing) -> Self {
         let charter = briefing.is_first.then(|| standing.encoded.clone());
-        Self { id: standing.id, charter, briefing: briefing.clone(), new_layers: Vec::new(), layering: None }
+        Self {
+            id: standing.id,
+            charter,
+            briefing: briefing.clone(),
+            new_layers: Vec::new(),
+            layering: None,
+            finality: Finality::Open,
+        }
     }
 }
 
 pub async fn hear(worker: Arc<Shared>, delegate: NodeId, request: Announce) -> Outcome<()> {
-    let Announce { id, charter, briefing, new_layers, layering } = request;
+    let Announce { id, charter, briefing, new_layers, layering, finality } = request;
     let standing = match charter {
         Some(charter) => worker.adopt_charter(charter)?,
         None => worker.standing(id, delegate).await?,
@@ -306,10 +322,10 @@ pub async fn hear(worker: Arc<Shared>, delegate: NodeId, request: Announce) -> O
     worker.heed(&standing, &briefing)?;
     let Some(layering) = layering else { return Ok(()) };
     let layers: Vec<_> = new_layers.into_iter().map(OwnLayer::open).try_collect()?;
-    if !layers.is_empty() {
+    if !layers.is_empty() && finality == Finality::Open {
         standing.updates.forget_finished();
     }
-    if !worker.adopt_layering(&standing, layers, layering)? {
+    if !worker.adopt_layering(&standing, layers, layering, finality)? {
         worker.recall_from(id, vec![delegate]).await?;
     }
     Ok(())

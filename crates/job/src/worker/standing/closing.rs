@@ -1,0 +1,138 @@
+//! At the close a segment waits for no leader. Once it has heard a file from each of its boxes, it cuts those into its last
+//! layer, takes in the other segments' last layers, and reduces. That overlaps slower segments, the pin and any election.
+//!
+//! It is a guess at what the job will pin. Results go by their input, so a wrong guess costs only the time to add the difference.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, timeout, timeout_at};
+use xorcast_model::{Digest, Keeper, NodeId, Shuffle, wire};
+use xorcast_net::Class;
+use xorcast_vault::Broadcast;
+
+use super::state::Standing;
+use crate::attempts::{Attempt, Race, delegation};
+use crate::contents::Contents;
+use crate::protocol::*;
+use crate::worker::Shared;
+
+/// An order says a little late when the close is.
+const EARLINESS_MAX: Duration = Duration::from_millis(500);
+/// A box that has delivered nothing for so long before the close is not waited for.
+const SILENCE_MAX: Duration = Duration::from_secs(150);
+/// For the last files, and then for the work on them.
+const WAIT_MAX: Duration = Duration::from_secs(60);
+const HEALTH_INTERVAL: Duration = Duration::from_millis(250);
+/// So many members give the order, since any of them may fail at the close.
+const CALLERS: usize = 3;
+/// A file that two layers have left out was never listed.
+const CUTS_SURVIVED_MAX: u8 = 1;
+/// An origin hears its own file before it has sent it.
+const BROADCAST_TIME_MAX: Duration = Duration::from_millis(1500);
+const UNCUT_MAX: usize = 512;
+
+/// What this box has overheard of its segment's input.
+#[derive(Default)]
+pub struct Hearing {
+    closes_at: Option<Instant>,
+    /// When each last delivered.
+    origins: BTreeMap<NodeId, Instant>,
+    /// Those that are in no layer, each with how many have been cut since.
+    uncut: BTreeMap<Contents, (Entry, u8)>,
+    /// The layers that were cut from what a neighbour had heard, and until when their files may still come.
+    ahead: Option<(Vec<Contents>, Instant)>,
+}
+
+impl Hearing {
+    pub fn expect_close(&mut self, time: Duration) {
+        // The order that was quickest on its way says it best.
+        self.closes_at = self.closes_at.into_iter().chain([Instant::now() + time]).min();
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.closes_at.is_some_and(|at| Instant::now() + EARLINESS_MAX < at)
+    }
+
+    pub fn note(&mut self, input: u16, &Broadcast { origin, object, .. }: &Broadcast<'_>) {
+        self.origins.insert(origin, Instant::now());
+        let mut entry = Entry { input, object: object.clone(), lacking: 0 };
+        // A member that has not kept its part after all fetches it, as one that has lost it does.
+        let placement = &mut entry.object.placement;
+        placement.keepers = (0..).zip(&placement.cell.members).map(|(shard, &node)| Keeper { node, shard }).collect();
+        if self.uncut.len() < UNCUT_MAX {
+            self.uncut.insert(entry.contents(), (entry, 0));
+        }
+    }
+
+    pub fn note_cut(&mut self, is_cut: impl Fn(u16, Digest) -> bool) {
+        self.uncut.retain(|_, (entry, cuts)| {
+            *cuts += 1;
+            *cuts <= CUTS_SURVIVED_MAX && !is_cut(entry.input, entry.object.digest)
+        });
+    }
+
+    pub fn note_ahead(&mut self, layers: Vec<Contents>) {
+        self.ahead = Some((layers, Instant::now() + BROADCAST_TIME_MAX));
+    }
+
+    /// `None` unless the layer was cut ahead of the pin.
+    pub fn is_awaited_until(&self, layer: Contents) -> Option<Instant> {
+        self.ahead.as_ref().filter(|it| it.0.contains(&layer)).map(|it| it.1)
+    }
+
+    fn has_heard_all(&self, closes_at: Instant, is_up: impl Fn(NodeId) -> bool) -> bool {
+        let is_new = |at: Instant| at + EARLINESS_MAX >= closes_at;
+        let is_awaited = |(&node, &at): (&NodeId, &Instant)| !is_new(at) && at + SILENCE_MAX > closes_at && is_up(node);
+        self.origins.values().any(|&at| is_new(at)) && !self.origins.iter().any(is_awaited)
+    }
+}
+
+pub async fn run(worker: Arc<Shared>, standing: Arc<Standing>) -> Option<()> {
+    let (link, mut hearing) = (&worker.env.link, standing.hearing.subscribe());
+    let closes_at = loop {
+        let closes_at = hearing.wait_for(|it| it.closes_at.is_some()).await.ok()?.closes_at?;
+        if timeout_at(closes_at, hearing.wait_for(|it| it.closes_at != Some(closes_at))).await.is_err() {
+            break closes_at;
+        }
+    };
+    // Only what it has heard before tells a box whom to wait for.
+    hearing.borrow().origins.values().any(|&at| at + EARLINESS_MAX < closes_at).then_some(())?;
+    let is_open = || standing.layerings.borrow().finality != Finality::Pinned && closes_at.elapsed() < WAIT_MAX;
+    while !hearing.borrow_and_update().has_heard_all(closes_at, |node| link.is_up(node)) {
+        is_open().then_some(())?;
+        drop(timeout(HEALTH_INTERVAL, hearing.changed()).await);
+    }
+    let delegates = delegation(link, &worker.neighbours().ok()?);
+    (is_open() && delegates.neighbours.iter().take(CALLERS).any(|&it| it == link.id())).then_some(())?;
+    let order = &order(&worker, &standing)?;
+    let ask = |Attempt { node, .. }, _: &_| call(link, node, Class::Control, order);
+    timeout(WAIT_MAX, Race::in_turn(link, vec![delegates], true).run(ask)).await.ok().map(drop)
+}
+
+fn order(worker: &Shared, standing: &Standing) -> Option<Order> {
+    let (own, known) = (worker.segment().ok()?, standing.layerings.borrow());
+    let (base, _) = known.latest(own);
+    let layers = known.own_layering(own, base)?;
+    let cut = BTreeSet::from_iter(layers.iter().flat_map(|it| &it.objects).map(|&(input, it)| Contents::of(input, it)));
+    let hearing = standing.hearing.borrow();
+    let added = Manifest::from_iter(hearing.uncut.iter().filter(|it| !cut.contains(it.0)).map(|it| it.1.0.clone()));
+    let are_results_large = standing.notes.lock().are_results_large;
+    Some(Order {
+        task: Task {
+            charter: standing.id,
+            plan: standing.charter.standing.key,
+            job: standing.id,
+            reduce: if are_results_large { Reduce::Nothing } else { Reduce::Changed },
+            is_round: false,
+            is_background: false,
+            is_urgent: !are_results_large,
+        },
+        input: Input::from([(own, base + added.iter().map(Entry::contents).sum())]),
+        crew: standing.charter.crews.iter().position(|crew| crew.segment == own).map(|crew| crew as u16),
+        listing: Some(Listing { base, added: wire::encode_compressed(&added) }),
+        terms: Terms { shuffle: Shuffle::Coded, may_overhear: true, returned_bytes_max: 0, is_ahead: true },
+        briefing: Briefing { notes: None, lasts: Duration::ZERO, closes_in: None, is_first: false, borrower: None },
+    })
+}
