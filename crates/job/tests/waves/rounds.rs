@@ -573,6 +573,28 @@ async fn delegates_and_importers_that_die_or_pause_at_the_close_hold_nothing_up(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_segment_that_does_not_get_its_order_holds_up_no_other() {
+    let mut open = Open::wide().await;
+    let (spec, cluster, began) = (open.spec(), &open.cluster, Instant::now());
+    let set_loss =
+        |loss| [(0, 3), (3, 0)].map(|(a, b)| cluster.network.set_route_loss(SegmentId(a), SegmentId(b), loss));
+    set_loss(1.0);
+    let mend = async {
+        sleep(Duration::from_secs(5)).await;
+        set_loss(0.0);
+    };
+    // As the job loop does.
+    let run = async {
+        while cluster.boxes[0].worker.coordinate(spec.clone()).await.is_err() {
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    tokio::join!(mend, run);
+    assert!(began.elapsed() < Duration::from_secs(12), "{:?}", began.elapsed());
+    open.job().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_job_is_released_only_on_the_segments_that_had_its_input() {
     let mut cluster = Cluster::start(WIDE).await;
     cluster.objects.truncate(WIDE.per_segment.into());

@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use xorcast_model::engine::TokenRange;
 use xorcast_model::{NodeId, SegmentId, wire};
 use xorcast_net::Link;
@@ -22,8 +21,7 @@ use crate::protocol::*;
 
 /// With more new input for each box, slow pings alone decide nothing.
 const PINGED_BYTES_MAX: u64 = 3 << 20;
-/// All other segments wait for a segment's layers, so the orders are called off once so many of its boxes have failed.
-const DELEGATES_FAILED_MAX: usize = 3;
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A stage's input, by the segment that holds it.
 pub struct Sources(BTreeMap<SegmentId, Manifest>);
@@ -168,7 +166,7 @@ impl Run<'_> {
                 break;
             }
             let works = allot(open.into_iter(), &input, &hosts);
-            let Some(done) = self.pass(led, (sources, &input), &call, &works, is_repeat).await? else { break };
+            let Some(done) = self.pass(led, (sources, &input), &call, &works, is_repeat).await? else { continue };
             for (work, (delegate, done)) in works.iter().zip(done).filter_map(|(work, done)| Some((work, done?))) {
                 let Done { reused_bytes, load, mut crew } = *done;
                 reaped.load = reaped.load + load + Load { sent_bytes: crew.traffic.repaired, delivered_bytes: 0 };
@@ -280,34 +278,35 @@ impl Run<'_> {
             };
             Listing { base, added: wire::encode_compressed(added) }
         };
-        let (failures, called_off) = (Vec::from_iter(works.iter().map(|_| AtomicUsize::new(0))), Notify::new());
-        let ask = async |Attempt { work, node }| {
+        let give = async |Attempt { work, node }| {
             let Work { segment, crew, has_listing } = works[work];
             for is_whole in [is_repeat, true] {
                 let (listing, input, briefing) =
                     (has_listing.then(|| listing(segment, is_whole)), input.clone(), briefing.clone());
                 let order = Order { task, input, crew, listing, terms, briefing };
-                match super::call(link, node, order.class(), &order).await {
-                    Ok(Answer::Done(done)) => return Ok(done),
-                    Ok(Answer::ListAll) => {}
-                    Err(failure @ (Failure::Job(_) | Failure::Memory(_))) => return Err(failure),
-                    Err(failure) if link.is_up(node) => {
-                        let up = grid.nodes_on(segment).filter(|&it| link.is_up(it)).count();
-                        if has_listing && failures[work].fetch_add(1, Relaxed) + 1 >= DELEGATES_FAILED_MAX.min(up) {
-                            called_off.notify_one();
-                        }
-                        return Err(failure);
-                    }
-                    Err(failure) => return Err(failure),
+                if let Answer::Done(done) = super::call(link, node, order.class(), &order).await? {
+                    return Ok(done);
                 }
             }
-            called_off.notify_one();
             Err(Failure::of_box("the segment does not know its input"))
+        };
+        // For each work, the attempts that have not failed.
+        let hopes = Vec::from_iter(works.iter().map(|_| AtomicUsize::new(0)));
+        let ask = async |attempt: Attempt| {
+            hopes[attempt.work].fetch_add(1, Relaxed);
+            give(attempt).await.inspect_err(|_| _ = hopes[attempt.work].fetch_sub(1, Relaxed))
+        };
+        // All other segments would wait for the layers of one that has not got its order.
+        let called_off = async {
+            sleep(LOOK_INTERVAL).await;
+            while works.iter().zip(&hopes).all(|(work, hopes)| !work.has_listing || hopes.load(Relaxed) > 0) {
+                sleep(LOOK_INTERVAL).await;
+            }
         };
         let delegates = works.iter().map(|it| delegation(link, &Vec::from_iter(grid.nodes_on(it.segment)))).collect();
         let finish = tokio::select! { biased;
             finish = Race::in_turn(link, delegates, task.is_urgent).run(|attempt, _| ask(attempt)) => finish?,
-            () = called_off.notified() => return Ok(None),
+            () = called_off => return Ok(None),
         };
         let Finish { done, mishaps } = finish;
         self.timeline.note_mishaps(&grid, mishaps, "delegates_moved");
