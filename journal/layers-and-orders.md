@@ -37,6 +37,10 @@ All are single runs of `xorcast-sim main-job`, at 20 Mbit/s with a third of a co
 | Working ahead | 12 x 25, six files, 9 faults and the leader. From the pin to half of the reduce | 0.75 s | 0.20 s |
 | | The same: from the pin to the last reduce | 1.05 s | 0.77 s |
 | | The same: from the close to the result. The faults fell otherwise, and the pin came 0.2 s later | 3.31 s | 3.23 s |
+| One fetch for all orders | 40 x 25, four files, 30 faults and the leader. From the close to the result | 9.07 s | 6.14 s |
+
+In the last run the pin came at 3.54 s, and 36 of the 40 crews had their results by 3.72. The last had them at 5.21: its segment has twice the mean input and the new leader too, and its air was nearly full.
+That grid was not run without working ahead.
 
 The fourth row got worse. That run had a third stand-in, and stand-ins fetched the window's first layer, which nobody had overheard.
 
@@ -56,6 +60,14 @@ Owners no longer reduce the minutes of late rows while the newest one travels. T
 
 **That a failed share's owner is worth remembering.** A fostered crew's bundle named the boxes of its own segment for shares that had failed, and the next order went to them,
 behind the lossy uplink that had been left out. A storm seed missed its deadline by that.
+
+**That an order should not wait long for another's fetch.** It waited 1 s, and then fetched for itself. On the busiest segment the fetches take longer than that, so the three members' orders and the job's
+each brought the same rows: 3.5 MB were multicast for 0.9. They now wait however long it takes, and a fetch of a layer that is not cut yet makes way.
+
+**That the slow tail came from files that a member had yet to hear.** An origin hears its own file before it has sent it, so a last layer can be cut too soon for its neighbours. They now wait for it.
+That took the 40 x 25 run from 7.17 to 9.07 s, with other changes between, so it was not the cause, and what it gains is not known.
+
+**That a segment whose order fails is dark to all.** With only the leader's route to it broken, the others waited two minutes for its layers. The orders are now called off as soon as one has nobody left to take it.
 
 **That a dark segment is always left out.** A segment that is too small for s keeps shards elsewhere, so the job reads it. No box speaks for its layers, and the job still runs whole: 11.5 s on 6 x 10.
 
