@@ -573,6 +573,22 @@ async fn delegates_and_importers_that_die_or_pause_at_the_close_hold_nothing_up(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_borrower_does_not_wait_for_a_charter_that_its_lender_has_given_up() {
+    for delay_ms in [20, 60, 100, 140] {
+        let mut open = Open::wide().await;
+        open.cluster.network.set_round_trip_between_segments(Duration::from_millis(100));
+        open.verb = "filter";
+        let (spec, cluster, began) = (open.spec(), &open.cluster, Instant::now());
+        let borrow = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            cluster.run("combine").await;
+        };
+        tokio::join!(cluster.boxes[0].worker.round(spec), borrow).0.unwrap();
+        assert!(began.elapsed() < Duration::from_secs(10), "{delay_ms}: {:?}", began.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_segment_that_does_not_get_its_order_holds_up_no_other() {
     let mut open = Open::wide().await;
     let (spec, cluster, began) = (open.spec(), &open.cluster, Instant::now());

@@ -33,15 +33,26 @@ const FRESH_OBJECTS_PER_MEMBER: usize = 2;
 const SMALL_WAVE_BYTES_MAX: u64 = 3 << 20;
 
 pub async fn serve(worker: Arc<Shared>, coordinator: NodeId, order: Order) -> Outcome<Answer> {
+    let informants = delegation(&worker.env.link, &worker.neighbours()?).neighbours;
+    let keepers = if order.briefing.is_first { Vec::new() } else { informants.clone() };
+    let standing = match worker.standing_from(order.task.charter, keepers).await {
+        Ok(standing) => standing,
+        Err(_) => worker.standing(order.task.charter, coordinator).await?,
+    };
+    // The other segments drop the charter too, and would never answer.
+    let stop = standing.planner.stop.clone();
+    let answer = stop.run_until_cancelled(carry_out(worker, standing, order, informants)).await;
+    answer.unwrap_or_else(|| Err(Failure::of_box("the stage's charter has been given up")))
+}
+
+async fn carry_out(
+    worker: Arc<Shared>,
+    standing: Arc<Standing>,
+    order: Order,
+    informants: Vec<NodeId>,
+) -> Outcome<Answer> {
     let Order { task, input, crew, listing, terms, briefing } = &order;
     let (link, own, neighbours) = (&worker.env.link, worker.segment()?, worker.neighbours()?);
-    let informants = delegation(link, &neighbours).neighbours;
-    let standing =
-        match worker.standing_from(task.charter, if briefing.is_first { Vec::new() } else { informants.clone() }).await
-        {
-            Ok(standing) => standing,
-            Err(_) => worker.standing(task.charter, coordinator).await?,
-        };
     worker.heed(&standing, briefing)?;
     let (mut announce, mut done, mut unshuffled) = (Announce::of(&standing, briefing), Done::default(), Vec::new());
     announce.finality = match terms.is_ahead {
