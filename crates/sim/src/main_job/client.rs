@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use tokio::time::{Instant, sleep, timeout};
+use xorcast_catalog::Label;
 use xorcast_model::NodeId;
 use xorcast_node::{Node, api};
 
@@ -74,7 +75,7 @@ impl Trial<'_> {
             let pinned =
                 async |node: &Node| Ok(node.catalog.pinned_input(id.clone(), Instant::now() + REQUEST_WAIT).await??);
             let pinned = self.insist(self.plan.client, pinned).await;
-            read = pinned.files.into_values().flatten().map(|it| it.name).collect();
+            read = pinned.files.into_values().flatten().map(|it| Label::bare(&it.name)).collect();
         }
         let is_named = |node: &NodeId| job.provisional && job.missing_boxes.contains(&node.to_string());
         if let Some(name) = grid.nodes().filter(|it| !is_named(it)).flat_map(names_of).find(|it| !read.contains(it)) {

@@ -1,6 +1,7 @@
 //! An engine that has only the main job. It sums runs by key, and charges what the real one takes for their rows.
 
 use std::any::Any;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
@@ -8,13 +9,15 @@ use std::sync::{Arc, Weak};
 use bytes::{Buf, BufMut, Bytes};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use xorcast_catalog::window_after;
 use xorcast_model::engine::*;
 use xorcast_model::processor::spend;
-use xorcast_model::{Blob, Digest};
+use xorcast_model::{Blob, Digest, Window};
 use xorcast_net::Class;
 use xorcast_net::sim::Network;
 use xorcast_toy::Toy;
 
+use super::meters::Meters;
 use super::part::{Part, Whole};
 use super::runs::{Form, HEADER, Run};
 use super::timeline::{Step as Phase, Timeline};
@@ -109,6 +112,22 @@ impl Engine for Readings {
         let chunks = bytes.div_ceil(CHUNK_BYTES).min(runs.len());
         (0..chunks).try_for_each(|first| sink(Form::Stored.chunk(runs.iter().copied().skip(first).step_by(chunks))))?;
         Ok(spend_on_rows(PARSE_NS, runs))
+    }
+
+    fn read_by_window(
+        &self,
+        definition: &str,
+        path: &Path,
+        name: &str,
+        _: RangeInclusive<Window>,
+        _: RangeInclusive<Window>,
+        sink: TimedSink<'_>,
+    ) -> Result<()> {
+        let plan = self.whole.board.lock().plan.clone().expect("files come after the plan").what;
+        let back_s = i64::from(self.whole.job.windows - 1 - Meters::window_of(name)) * i64::from(plan.window_s);
+        let window = window_after(plan.window, -back_s);
+        let rows = self.read_file(definition, path, name, &mut |chunk| sink(Timed::Chunk(window, chunk)))?;
+        sink(Timed::Rows(window, rows))
     }
 
     fn roster(&self) -> Option<Box<dyn Roster>> {

@@ -48,9 +48,17 @@ impl Meters {
         format!("{}-{window}-{minute}.csv", node.0)
     }
 
-    pub fn runs_of(&self, file_name: &str) -> Vec<Run> {
+    fn numbers_in(file_name: &str) -> [u32; 3] {
         let numbers = file_name.split(['-', '.']).filter_map(|it| it.parse().ok());
-        let [node, window, minute]: [u32; 3] = Vec::from_iter(numbers).try_into().expect("it is from `file_name`");
+        Vec::from_iter(numbers).try_into().expect("it is from `file_name`")
+    }
+
+    pub fn window_of(file_name: &str) -> u32 {
+        Self::numbers_in(file_name)[1]
+    }
+
+    pub fn runs_of(&self, file_name: &str) -> Vec<Run> {
+        let [node, window, minute] = Self::numbers_in(file_name);
         let rng =
             &mut SmallRng::seed_from_u64(self.seed << 32 ^ u64::from(window << 24 ^ (node * SLOTS as u32 + minute)));
         let mut runs = Vec::new();

@@ -10,12 +10,13 @@ mod meters;
 mod options;
 mod part;
 mod runs;
+mod spools;
 mod timeline;
 mod topics;
 mod traffic;
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,6 +41,7 @@ pub use self::options::MainJob;
 pub use self::part::Part;
 use self::part::{Board, Plan, Whole};
 use self::timeline::Step;
+use crate::service::Spool;
 use crate::storm::{insist_for, until};
 use crate::world::World;
 use crate::{Outcome, Scenario};
@@ -63,6 +65,7 @@ struct Trial<'a> {
     close_unix_ms: i64,
     /// The boxes whose files may be out of reach.
     stormbound: RefCell<BTreeSet<NodeId>>,
+    spools: BTreeMap<NodeId, Spool>,
 }
 
 /// The figures are those so far, if a promise is broken.
@@ -106,7 +109,8 @@ async fn run(world: &World<'_>, part: &Part) {
     world.processors.values().for_each(|it| it.set_cores(job.cores));
     let (readings, close_unix_ms) =
         (world.readings.as_ref().expect("it has the job"), plan.window.close_unix_ms(plan.window_s));
-    let trial = Trial { world, part, job, readings, plan, close_unix_ms, stormbound: RefCell::default() };
+    let spools = if job.spools { spools::open(world) } else { BTreeMap::new() };
+    let trial = Trial { world, part, job, readings, plan, close_unix_ms, stormbound: RefCell::default(), spools };
     let beside = async {
         let collectors = FuturesUnordered::from_iter(world.disks.keys().map(|&node| trial.collect(node))).count();
         let stalls = join_all(job.stall_leader.iter().map(|&before_s| trial.stall_leader(before_s)));
@@ -226,6 +230,10 @@ impl Trial<'_> {
             for (files_after, name) in (0..job.files).rev().zip(&names) {
                 let due_unix_ms = close_unix_ms - i64::from(files_after * job.file_gap) * 1000;
                 until(world, if files_after == 0 { last_unix_ms } else { due_unix_ms }).await;
+                if job.spools {
+                    self.spool(node, name, name, Step::Listed).await;
+                    continue;
+                }
                 let content = sha256(name).as_ref().first_chunk().copied().map(Digest);
                 let delivery = Delivery { name: name.clone(), path: name.into(), content };
                 self.insist(node, async |it| it.ingest(WHO, TABLE, Some(window), vec![delivery.clone()]).await).await;
@@ -235,7 +243,10 @@ impl Trial<'_> {
         let receipt = async {
             until(world, last_unix_ms).await;
             let named = names.iter().filter(|&it| Some(it) != self.withdrawn_name().as_ref());
-            let text = named.map(|name| format!("{}  {name}\n", hex::encode(sha256(name)))).collect();
+            let text = named.map(|name| format!("{}  {name}\n", hex::encode(sha256(name)))).collect::<String>();
+            if job.spools {
+                return self.spool(node, &format!("{window}.receipt"), &text, Step::Receipt).await;
+            }
             let (table, window, now) = (TABLE.into(), window.to_string(), Some(world.unix_ms()));
             let receipt =
                 api::SendReceipt { table, source: None, window, text, written_unix_ms: now, sent_unix_ms: now };

@@ -63,6 +63,9 @@ pub struct MainJob {
     /// One box's last file and receipt come so late
     #[arg(long, default_value_t = 0, value_name = "SECONDS")]
     pub late_by: u32,
+    /// Collectors leave their files in spools, as in `xorcast bench`, and do not push them
+    #[arg(long)]
+    pub spools: bool,
     /// Only take the files in, to show what they cost by themselves
     #[arg(long)]
     pub no_schedule: bool,

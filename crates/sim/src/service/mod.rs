@@ -36,7 +36,7 @@ use self::plot::{Collector, Plot};
 pub use self::premises::Premises;
 use self::record::{Backfill, CollectorIndex, FileId, Record};
 pub use self::spool::ROOT as SPOOL_ROOT;
-use self::spool::Spool;
+pub(crate) use self::spool::Spool;
 use crate::scenario::pick;
 use crate::script::{PROGRESS_LIMIT, until};
 use crate::world::World;

@@ -178,6 +178,12 @@ impl Spool {
         self.0.lock().has_leases = true;
     }
 
+    /// The same, with notices of arrivals.
+    pub fn make_local(&self) {
+        let mut system = self.0.lock();
+        (system.has_leases, system.has_notices) = (true, true);
+    }
+
     /// For the box, until the next crash.
     pub fn mount(&self) -> Arc<dyn SpoolDisk> {
         let mut system = self.0.lock();
