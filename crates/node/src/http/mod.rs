@@ -11,6 +11,7 @@ mod live;
 mod loads;
 mod monitor;
 mod openapi;
+mod outputs;
 mod queries;
 mod routes;
 mod schedules;
@@ -31,18 +32,17 @@ use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, Router};
-use futures::{StreamExt, TryStreamExt, stream};
 use schemars::JsonSchema;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
-use xorcast_model::engine::OutputFormat;
 
 use self::auth::Caller;
 pub use self::auth::{Admission, Role, TokenDigest, Tokens};
 use self::bodies::Bodies;
 pub use self::inbox::INBOX_FOLDER;
 use self::inbox::Inbox;
+use self::outputs::{OutputParams, send_file, send_output};
 use self::routes::Routes;
 pub use self::socket::{Lobby, tune};
 pub use self::trust::{Gate, Trust};
@@ -101,7 +101,7 @@ fn add_to(routes: &mut Routes) {
     routes.get("/v1/windows", Role::Read, windows, "A table's windows, newest first");
     routes.get("/v1/jobs", Role::Read, jobs, "Jobs, newest first");
     routes.get("/v1/job", Role::Read, job, "A job, once it has ended or the wait is over");
-    routes.get("/v1/job/output", Role::Read, output, "A committed job's CSV or Parquet file");
+    outputs::add_to(routes);
     routes.post("/v1/explain", Role::Read, explain, "Shows how a query would run");
     routes.post("/v1/job/cancel", Role::Analyst, cancel, "Cancels a running job. An analyst may cancel only its own");
     routes.post("/v1/tables", Role::Admin, create_table, "Creates a table");
@@ -186,18 +186,6 @@ struct WaitParams {
     /// 60,000 at most.
     #[serde(default)]
     wait_ms: u64,
-}
-
-#[derive(Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-struct OutputParams {
-    id: String,
-    /// The first byte to send.
-    #[serde(default)]
-    offset: u64,
-    /// Needed for a provisional result.
-    #[serde(default)]
-    provisional: bool,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -374,53 +362,4 @@ async fn cancel(
         return Err(Error::new(ErrorKind::Forbidden, "this needs an admin token, since the job is someone else's"));
     }
     api.node.cancel(&caller.0, &params.id).await.map(Json)
-}
-
-/// A query's answer may have raw readings, which a read token cannot see.
-async fn output(
-    State(api): State<Api>,
-    Extension(caller): Extension<Caller>,
-    Extension(role): Extension<Role>,
-    Params(params): Params<OutputParams>,
-) -> Result<Response> {
-    if role < Role::Admin
-        && xorcast_catalog::is_query_id(&params.id)
-        && (role < Role::Analyst || api.node.find_job(&params.id).await?.submitted.who != caller.0)
-    {
-        return Err(Error::new(ErrorKind::Forbidden, "this needs an admin token, since the query is someone else's"));
-    }
-    send_output(&api, params).await
-}
-
-async fn send_output(api: &Api, params: OutputParams) -> Result<Response> {
-    let (file, is_unconfirmed) = match params.provisional {
-        true => api.node.output_in_reach(&params.id, params.offset).await?,
-        false => (api.node.output(&params.id, params.offset).await?, false),
-    };
-    if is_unconfirmed {
-        return Ok(([("xorcast-unconfirmed", "true")], send_file(file).await?).into_response());
-    }
-    if file.is_provisional && !params.provisional {
-        return Err(Error::new(ErrorKind::NotNow, "the result is provisional: ask with provisional=true"));
-    }
-    let headers = [
-        ("xorcast-withdrawn-input", file.since_pin.has_withdrawn_input.to_string()),
-        ("xorcast-revised-input", file.since_pin.has_revised_input.to_string()),
-    ];
-    Ok((headers, send_file(file).await?).into_response())
-}
-
-/// A failure after the first piece breaks the connection short of `Content-Length`, so no client takes it for whole.
-async fn send_file(mut file: crate::OutputFile) -> Result<Response> {
-    let first = file.pieces.try_next().await?;
-    let content_type = match file.format {
-        OutputFormat::Csv => "text/csv; charset=utf-8",
-        OutputFormat::Parquet => "application/vnd.apache.parquet",
-    };
-    let headers = [
-        (header::CONTENT_TYPE, content_type.to_owned()),
-        (header::CONTENT_LENGTH, file.bytes.to_string()),
-        (header::X_CONTENT_TYPE_OPTIONS, "nosniff".to_owned()),
-    ];
-    Ok((headers, Body::from_stream(stream::iter(first.map(Ok)).chain(file.pieces))).into_response())
 }

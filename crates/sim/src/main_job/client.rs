@@ -1,10 +1,12 @@
 //! Waits for the last window's results, and checks each.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::TryStreamExt;
+use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_catalog::Label;
 use xorcast_model::NodeId;
@@ -14,6 +16,8 @@ use super::timeline::Step;
 use super::{NEWS_INTERVAL, REQUEST_WAIT, SCHEDULE, Trial, news};
 use crate::Promise;
 use crate::storm::until;
+
+const SLICE_BYTES_MIN: u64 = 256 << 10;
 
 impl Trial<'_> {
     pub async fn judge(&self) {
@@ -63,11 +67,29 @@ impl Trial<'_> {
         }
     }
 
+    /// A large output comes in slices, as the commands fetch it, but only through sound boxes of this thread's segments.
+    async fn fetch(&self, job: &api::Job) -> Vec<u8> {
+        let (id, grid, struck) = (&job.job_id, &self.world.scenario.grid, self.board().struck_at.clone());
+        let is_sound = |node: &&NodeId| !struck.contains_key(node) && !self.plan.harms.contains_key(node);
+        let sound = self.world.disks.keys().filter(is_sound);
+        let by_segment = BTreeMap::from_iter(sound.map(|&node| (grid.segment_of(node), node)));
+        let slices = by_segment.len().min((job.output_bytes.unwrap_or(0) / SLICE_BYTES_MIN) as usize) as u32;
+        if slices < 2 {
+            let whole = async |node: &Node| Ok(node.output(id, 0).await?.pieces.try_collect::<Vec<_>>().await?);
+            return self.insist(self.plan.client, whole).await.concat();
+        }
+        let fetch = async |(slice, node)| {
+            let read = async |node: &Node| node.output_slice(id, slice, slices).await?.0.pieces.try_collect().await;
+            self.insist::<Vec<Bytes>>(node, read).await.concat()
+        };
+        let frames = join_all((0..slices).zip(by_segment.into_values()).map(fetch)).await.concat();
+        zstd::decode_all(&*frames).unwrap_or_default()
+    }
+
     /// A final result must have every file, whatever the grid says that it has read.
     async fn check(&self, job: &api::Job) {
         let (id, grid, history) = (&job.job_id, &self.world.scenario.grid, &self.world.history);
-        let output = async |node: &Node| Ok(node.output(id, 0).await?.pieces.try_collect::<Vec<_>>().await?.concat());
-        let output = self.insist(self.plan.client, output).await;
+        let output = self.fetch(job).await;
         let withdrawn = self.withdrawn_name();
         let names_of = |node| self.names(node, self.job.windows - 1).filter(|it| Some(it) != withdrawn.as_ref());
         let mut read = BTreeSet::from_iter(grid.nodes().flat_map(names_of));

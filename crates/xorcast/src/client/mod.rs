@@ -2,6 +2,7 @@
 
 mod backup;
 mod deal;
+mod fetch;
 mod ingest;
 mod jobs;
 mod live;
@@ -26,7 +27,7 @@ use xorcast_node::http::Role;
 use xorcast_node::{Error, ErrorKind};
 
 pub use self::backup::BackupClient;
-pub use self::jobs::Report;
+pub use self::fetch::Report;
 use crate::cluster::{NodeState, State};
 use crate::config::token_path;
 use crate::exit::bad_file;

@@ -100,8 +100,10 @@ async fn a_querys_output_is_for_its_owner_and_admins() {
         let id = serde_json::from_str::<Value>(&started).unwrap()["job"]["job_id"].as_str().unwrap().to_owned();
         owner.call(Method::GET, &format!("/v1/job?id={id}&wait_ms=60000"), "").await;
         for (caller, is_allowed) in [&admin, &analyst, &reader].into_iter().zip(allowed) {
-            let status = caller.call(Method::GET, &format!("/v1/job/output?id={id}"), "").await.0;
-            assert_eq!(status, if is_allowed { StatusCode::OK } else { StatusCode::FORBIDDEN });
+            for path in ["output?", "output/slice?slice=0&slices=1&"] {
+                let status = caller.call(Method::GET, &format!("/v1/job/{path}id={id}"), "").await.0;
+                assert_eq!(status, if is_allowed { StatusCode::OK } else { StatusCode::FORBIDDEN });
+            }
         }
     }
 }
@@ -164,4 +166,40 @@ async fn the_reason_of_a_failed_query_is_only_for_who_asked() {
         let (status, seen) = reader.call(Method::GET, path, "").await;
         assert!(status == StatusCode::OK && seen.contains("failed") && !seen.contains("secret"), "{seen}");
     }
+}
+
+#[tokio::test]
+async fn a_large_output_comes_whole_in_compressed_slices_though_a_segment_is_paused() {
+    let site = Site::new();
+    let rows =
+        String::from_iter((0..400_000_u64).map(|it| format!("{it},{:x}\n", it.wrapping_mul(0x9e37_79b9_7f4a_7c15))));
+    let whole = format!("k,v\n{rows}");
+    site.write("t.sql", "CREATE TABLE t (k BIGINT NOT NULL, v VARCHAR)");
+    site.write("a.csv", &whole);
+    site.write("all.sql", "SELECT * FROM t ORDER BY k");
+    site.ok("cluster up --cluster c --segments 3 --nodes-per-segment 3 -s 1");
+    site.ok("table create --cluster c --schema t.sql");
+    site.ok(&format!("ingest --cluster c --node n001 --table t --window {WINDOW} a.csv"));
+    site.ok(&format!("submit --cluster c --window {WINDOW} --job-id j --sql all.sql --output out.csv"));
+    assert!(site.read("out.csv") == whole);
+
+    let (reader, mut text, mut sizes) = (Caller::new(&site, &site.read("c/read.token")), Vec::new(), Vec::new());
+    for slice in 0..3 {
+        let url = format!("{}/v1/job/output/slice?id=j&slice={slice}&slices=3", reader.api);
+        let request = reqwest::Client::builder().no_proxy().build().unwrap().get(url).bearer_auth(&reader.token);
+        let response = request.send().await.unwrap();
+        assert_eq!(response.headers()["xorcast-offset"], text.len().to_string());
+        let frames = response.bytes().await.unwrap();
+        sizes.push(frames.len());
+        zstd::stream::copy_decode(&frames[..], &mut text).unwrap_or_else(|_| assert!(frames.is_empty()));
+    }
+    assert!(text == whole.as_bytes() && sizes.iter().all(|&it| it < whole.len() / 2), "{sizes:?}");
+    for bad in ["slice=3&slices=3", "slice=0&slices=0"] {
+        let status = reader.call(Method::GET, &format!("/v1/job/output/slice?id=j&{bad}"), "").await.0;
+        assert_eq!(status, StatusCode::BAD_REQUEST);
+    }
+
+    site.ok("cluster fault --cluster c pause n006 n007 n008");
+    site.ok("job fetch --cluster c --job-id j --output again.csv");
+    assert!(site.read("again.csv") == whole);
 }

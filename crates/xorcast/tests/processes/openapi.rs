@@ -88,6 +88,8 @@ async fn the_description_matches_the_router_and_its_answers() {
         "node" => json!("n001"),
         "segment" => json!(0),
         "part" => json!("0"),
+        "slice" => json!("0"),
+        "slices" => json!("2"),
         "retention_s" => json!(86_400),
         "key" => json!("k"),
         "column" => json!("v"),

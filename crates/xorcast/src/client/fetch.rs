@@ -1,0 +1,186 @@
+//! Fetches a committed job's output. A large one comes compressed, and through many segments at once, since each has little air.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Read, Seek, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, stream};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use reqwest::{Method, Response};
+use serde::Serialize;
+use tokio::time::timeout;
+use xorcast_model::{Digest, wire};
+use xorcast_node::Error;
+use xorcast_node::api::{Job, Missing, Status};
+
+use super::{Client, PATIENCE, send};
+use crate::cluster::NodeState;
+use crate::files::WholeFile;
+
+/// A download that stalls for this long goes on through another box.
+const STALL_MAX: Duration = Duration::from_secs(3);
+/// For a shorter output it is not worth asking which box to read it through.
+const SHARED_OUTPUT_BYTES_MIN: u64 = 64 << 10;
+const SLICE_BYTES_MIN: u64 = 256 << 10;
+/// Each costs the leader a read.
+const SLICES_MAX: usize = 32;
+const HASH_BUFFER_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub output_sha256: String,
+    #[serde(flatten)]
+    pub job: Job,
+    /// Of a provisional result.
+    #[serde(flatten)]
+    pub missing: Option<Missing>,
+}
+
+/// What is still to be written of a file.
+struct Gap<'a> {
+    file: &'a File,
+    bytes: Range<u64>,
+}
+
+impl Write for Gap<'_> {
+    /// Drops what lies beyond.
+    fn write(&mut self, piece: &[u8]) -> io::Result<usize> {
+        let taken = (piece.len() as u64).min(self.bytes.end - self.bytes.start);
+        self.file.write_all_at(&piece[..taken as usize], self.bytes.start)?;
+        self.bytes.start += taken;
+        Ok(piece.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Client {
+    /// Writes a committed job's output to `path`, whole or not at all.
+    pub async fn fetch(&self, job: Job, path: &Path) -> Result<Report> {
+        let (length, file) = (job.output_bytes.context("the job has not committed")?, WholeFile::create(path)?);
+        let missing = async {
+            Ok(if job.provisional { Some(self.get("/v1/job/missing", &[("id", &job.job_id)]).await?) } else { None })
+        };
+        let text = async {
+            let (draft, mut start) = (file.draft.as_file(), 0);
+            let mut written = Vec::new();
+            if length >= 2 * SLICE_BYTES_MIN {
+                written = self.fetch_slices(&job, length, draft).await;
+            } else if length >= SHARED_OUTPUT_BYTES_MIN {
+                self.join_other_readers(&job.job_id).await?;
+            }
+            for next in written.into_iter().sorted_by_key(|it| it.start).chain(std::iter::once(length..length)) {
+                self.fill(&job, Gap { file: draft, bytes: start..next.start }, path).await?;
+                start = next.end.max(start);
+            }
+            anyhow::Ok(())
+        };
+        let (missing, ()) = tokio::try_join!(missing, text)?;
+        let output_sha256 = sha256_of(file.draft.as_file())?;
+        file.finish()?;
+        Ok(Report { output_sha256, job, missing })
+    }
+
+    /// All who read a job's output through one segment turn to the same box there, which then fetches it once.
+    async fn join_other_readers(&self, id: &str) -> Result<(), Error> {
+        let status: Status = self.get("/v1/status", &()).await?;
+        let segment = status.boxes.iter().find(|it| it.name == status.name).map(|it| it.segment);
+        let near = status.boxes.iter().filter(|it| it.is_up && Some(it.segment) == segment);
+        near.min_by_key(|it| rank(id, &it.name)).inspect(|it| self.prefer(&it.name));
+        Ok(())
+    }
+
+    /// Gives what it has written. That may be nothing, as from an older release or without a leader.
+    async fn fetch_slices(&self, job: &Job, length: u64, file: &File) -> Vec<Range<u64>> {
+        let nodes = by_turns(self.nodes.lock().clone(), &job.job_id);
+        let segments = nodes.iter().map(|it| it.segment).unique().count();
+        let slices = segments.min(SLICES_MAX).min((length / SLICE_BYTES_MIN) as usize);
+        let fetch = |slice| {
+            let own = nodes.iter().skip(slice).step_by(slices).chain(&nodes).unique_by(|it| &it.name).cloned();
+            let client = Self { http: self.http.clone(), token: self.token.clone(), nodes: Mutex::new(own.collect()) };
+            async move { client.fetch_slice(job, (slice, slices), length, file).await }
+        };
+        stream::iter(0..slices).map(fetch).buffer_unordered(SLICES_MAX).filter_map(async |it| it).collect().await
+    }
+
+    async fn fetch_slice(&self, job: &Job, slice: (usize, usize), length: u64, file: &File) -> Option<Range<u64>> {
+        let query = [
+            ("id", job.job_id.clone()),
+            ("slice", slice.0.to_string()),
+            ("slices", slice.1.to_string()),
+            ("provisional", job.provisional.to_string()),
+        ];
+        let ask = async |node: &_| send(self.request(node, Method::GET, "/v1/job/output/slice").query(&query)).await;
+        let mut response = self.any_box(STALL_MAX, ask).await.ok()?;
+        let start = number_in(&response, "xorcast-offset")?;
+        let end = start.checked_add(number_in(&response, "xorcast-bytes")?).filter(|&end| end <= length)?;
+        let mut text = zstd::stream::write::Decoder::new(Gap { file, bytes: start..end }).ok()?;
+        // On a thin link the box may take long over its first part, and another would only fetch it too.
+        let mut patience = PATIENCE;
+        while let Ok(Ok(Some(piece))) = timeout(patience, response.chunk()).await {
+            text.write_all(&piece).ok()?;
+            patience = STALL_MAX;
+        }
+        text.flush().ok()?;
+        Some(start..text.get_ref().bytes.start)
+    }
+
+    async fn fill(&self, job: &Job, mut gap: Gap<'_>, path: &Path) -> Result<()> {
+        while !gap.bytes.is_empty() {
+            let query = [
+                ("id", job.job_id.clone()),
+                ("offset", gap.bytes.start.to_string()),
+                ("provisional", job.provisional.to_string()),
+            ];
+            let ask = async |node: &_| {
+                let mut response = send(self.request(node, Method::GET, "/v1/job/output").query(&query)).await?;
+                Ok((response.chunk().await?, response))
+            };
+            let (mut piece, mut response) = self.any_box(PATIENCE, ask).await?;
+            ensure!(piece.is_some(), "the output of job {:?} ends early, after {} bytes", job.job_id, gap.bytes.start);
+            while let Some(bytes) = piece.take() {
+                gap.write_all(&bytes).with_context(|| format!("cannot write {}", path.display()))?;
+                if !gap.bytes.is_empty() {
+                    piece = timeout(STALL_MAX, response.chunk()).await.ok().and_then(Result::ok).flatten();
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn rank(job_id: &str, what: impl Serialize) -> Digest {
+    Digest::of(&wire::encode(&(job_id, what)))
+}
+
+/// One box of each segment, then another of each, and so on. All readers of a job come to the same order.
+fn by_turns(mut nodes: Vec<NodeState>, job_id: &str) -> Vec<NodeState> {
+    nodes.sort_by_cached_key(|it| rank(job_id, &it.name));
+    let mut counts = BTreeMap::new();
+    let turns = nodes.into_iter().map(|node| {
+        let turn = *counts.entry(node.segment).and_modify(|it| *it += 1).or_insert(0);
+        ((turn, rank(job_id, node.segment)), node)
+    });
+    turns.sorted_by_key(|(turn, _)| *turn).map(|(_, node)| node).collect()
+}
+
+fn number_in(response: &Response, header: &str) -> Option<u64> {
+    response.headers().get(header)?.to_str().ok()?.parse().ok()
+}
+
+fn sha256_of(mut file: &File) -> io::Result<String> {
+    let (mut sha256, mut buffer) = (ring::digest::Context::new(&ring::digest::SHA256), vec![0; HASH_BUFFER_BYTES]);
+    file.rewind()?;
+    while let length @ 1.. = file.read(&mut buffer)? {
+        sha256.update(&buffer[..length]);
+    }
+    Ok(hex::encode(sha256.finish()))
+}
