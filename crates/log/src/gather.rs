@@ -106,13 +106,18 @@ impl Errand {
 pub async fn send<T: Cbor>(context: &Context, leader: NodeId, errand: &Mutex<Errand>) -> Result<T, NoAnswer> {
     let (link, grid, me) = (&context.link, context.link.grid(), context.link.id());
     let is_prompt = !matches!(*errand.lock(), Errand::Ask(_, Haste::Unhurried));
+    let unwatched = match *errand.lock() {
+        Errand::Ask(_, Haste::Unhurried) => 2 * context.pace.poll_interval,
+        Errand::Propose(_, haste @ Haste::MoreFollows) => linger(context.pace, haste) + 3 * context.pace.heartbeat,
+        _ => context.pace.heartbeat,
+    };
     let mut gatherers = Vec::from_iter(grid.segment_of(me).into_iter().flat_map(|segment| grid.nodes_on(segment)));
     // A segment's first boxes are its monitor and its voters.
     gatherers.retain(|&node| node >= me && link.keeps_pace(node));
     gatherers.extend((grid.segment_of(leader) == grid.segment_of(me)).then_some(leader));
     gatherers.retain(|_| errand.lock().bytes() <= SHARED_BYTES_MAX);
     let (mut gatherers, mut patience) =
-        (gatherers.into_iter().rev().take(GATHERERS_TRIED_MAX), context.pace.stretch(PATIENCE));
+        (gatherers.into_iter().rev().take(GATHERERS_TRIED_MAX), context.pace.stretch(PATIENCE).max(2 * unwatched));
     loop {
         let (gatherer, request) =
             (gatherers.next().unwrap_or(me), Request::Gather { leader, errand: errand.lock().clone() });
@@ -124,7 +129,7 @@ pub async fn send<T: Cbor>(context: &Context, leader: NodeId, errand: &Mutex<Err
             return call.await;
         }
         let lags = async {
-            sleep(if is_prompt { context.pace.heartbeat } else { 2 * context.pace.poll_interval }).await;
+            sleep(unwatched).await;
             link.straggles(gatherer).await
         };
         tokio::select! { biased;
@@ -143,8 +148,9 @@ pub async fn gather(context: &Context, from: NodeId, leader: NodeId, errand: Err
     let (Lanes { commands, questions, polls, .. }, pace, bytes) = (&context.lanes, context.pace, errand.bytes());
     let reply = match errand {
         Errand::Propose(command, haste) => {
-            let haste = haste_among_others(context, from, haste);
-            let answer = commands.add(leader, (command, haste), bytes, haste.stretch(pace.gather_interval)).await;
+            let not_before = Instant::now() + linger(pace, haste);
+            let (haste, interval) = haste_among_others(context, from, haste);
+            let answer = commands.add_for(not_before, leader, (command, haste), bytes, interval).await;
             return crate::reply(answer.map(|(verdict, entry)| (Coded(verdict), Coded(entry))));
         }
         Errand::Ask(question, Haste::Prompt) => questions.add(leader, question, bytes, pace.gather_interval).await,
@@ -153,15 +159,22 @@ pub async fn gather(context: &Context, from: NodeId, leader: NodeId, errand: Err
     reply.unwrap_or_else(|cause| crate::reply::<()>(Err(cause)))
 }
 
-fn haste_among_others(context: &Context, from: NodeId, haste: Haste) -> Haste {
+/// A command that more follows waits so long for that, since one batch of both is much shorter than two.
+fn linger(pace: Pace, haste: Haste) -> Duration {
+    if haste == Haste::MoreFollows { 2 * haste.stretch(pace.gather_interval) } else { Duration::ZERO }
+}
+
+/// And the interval since the last batch. The last command that a segment has expected needs none.
+fn haste_among_others(context: &Context, from: NodeId, haste: Haste) -> (Haste, Duration) {
     let expected = &mut *context.lanes.expected.lock();
-    match haste {
-        Haste::Prompt => _ = expected.remove(&from),
-        Haste::MoreFollows => _ = expected.insert(from, Instant::now()),
-        Haste::Unhurried => {}
+    let was_expected = haste == Haste::Prompt && expected.remove(&from).is_some();
+    if haste == Haste::MoreFollows {
+        expected.insert(from, Instant::now());
     }
     expected.retain(|&node, since| context.link.is_up(node) && since.elapsed() < EXPECTED_FOR);
-    if expected.is_empty() { haste } else { Haste::Unhurried }
+    let haste = if expected.is_empty() { haste } else { Haste::Unhurried };
+    let is_last = was_expected && expected.is_empty();
+    (haste, if is_last { Duration::ZERO } else { haste.stretch(context.pace.gather_interval) })
 }
 
 pub async fn run(context: &Arc<Context>) {

@@ -26,6 +26,7 @@ struct Waiting<E, A> {
     errand: E,
     bytes: usize,
     interval: Duration,
+    not_before: Instant,
     answer: oneshot::Sender<Result<A, NoAnswer>>,
 }
 
@@ -38,9 +39,21 @@ impl<E, A> Default for Lane<E, A> {
 impl<E, A: Send + 'static> Lane<E, A> {
     /// It goes once the lane has sent nothing for an `interval`, or sooner with another.
     pub async fn add(&self, leader: NodeId, errand: E, bytes: usize, interval: Duration) -> Result<A, NoAnswer> {
+        self.add_for(Instant::now(), leader, errand, bytes, interval).await
+    }
+
+    /// The same, but it starts no batch before this time.
+    pub async fn add_for(
+        &self,
+        not_before: Instant,
+        leader: NodeId,
+        errand: E,
+        bytes: usize,
+        interval: Duration,
+    ) -> Result<A, NoAnswer> {
         let _room = self.room.acquire_many(bytes.min(ROOM_BYTES) as u32).await;
         let (answer, answered) = oneshot::channel();
-        self.waiting.lock().push(Waiting { leader, errand, bytes, interval, answer });
+        self.waiting.lock().push(Waiting { leader, errand, bytes, interval, not_before, answer });
         self.has_waiting.notify_one();
         answered.await.unwrap_or(Err(NoAnswer::Malformed))
     }
@@ -74,10 +87,11 @@ impl<E, A: Send + 'static> Lane<E, A> {
 
     async fn until_due(&self, sent_at: Option<Instant>) {
         loop {
-            let interval = self.waiting.lock().iter().map(|it| it.interval).min();
-            match interval.map(|interval| sent_at.map(|at| at + interval).filter(|&due| due > Instant::now())) {
-                Some(None) => return,
-                Some(Some(due)) => _ = timeout_at(due, self.has_waiting.notified()).await,
+            let due = |it: &Waiting<E, A>| sent_at.map_or(it.not_before, |at| it.not_before.max(at + it.interval));
+            let due = self.waiting.lock().iter().map(due).min();
+            match due {
+                Some(due) if due <= Instant::now() => return,
+                Some(due) => _ = timeout_at(due, self.has_waiting.notified()).await,
                 None => self.has_waiting.notified().await,
             }
         }
