@@ -9,11 +9,11 @@ use itertools::Itertools;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use xorcast_log::{Context, NoAnswer};
-use xorcast_model::{JobStats, NodeId, Object, cbor};
+use xorcast_model::{Digest, JobStats, NodeId, Object, cbor};
 use xorcast_net::Class;
 
 use crate::message::Request;
-use crate::{Committed, Holding, JobState, Leadership, Owner, State, held_results};
+use crate::{Committed, Holding, JobState, Leadership, Owner, Rule, Rules, State, held_results};
 
 /// A new leader has more urgent work.
 const FIRST_CHECK_DELAY: Duration = Duration::from_secs(3);
@@ -58,7 +58,8 @@ async fn tell_holders(context: &Context, mut leadership: Leadership, owner: Owne
         Holding::Volume(volume, _) => holders_of(&volume.objects),
     };
     let request = Request::HoldResults { entry: leadership.applied(), keep: vec![holding], discard: Names::new() };
-    context.survey_within::<()>(wait_for(context, cbor::encode(&request).len()), &holders, &request).count().await;
+    let limit = wait_for(context, cbor::encode(&request).len());
+    context.survey_by_segment::<()>(limit, &holders, &request).count().await;
 }
 
 /// For a call of this size, while all the others are under way.
@@ -109,7 +110,17 @@ async fn check_all(context: &Context, leadership: &Leadership, unwanted: &mut BT
     let wanted_of =
         |node| Wanted::from_iter(numbers.get(&node).into_iter().flatten().map(|&it| all[it as usize].clone()));
     let mut earlier = std::mem::take(unwanted);
-    for boxes in context.boxes_up().chunks(CALLS_AT_ONCE_MAX) {
+    let mut doubtful = BTreeSet::from_iter(context.boxes_up());
+    if Rules::of(context.cluster_version()).has(Rule::ShortPath) {
+        let (limit, boxes) = (context.pace.survey, context.boxes_up());
+        let mut digests = context.survey_by_segment::<Digest>(limit, &boxes, &Request::DigestOfResults);
+        while let Some((node, digest)) = digests.next().await {
+            if digest == held_results::digest_of(&wanted_of(node).into_keys().collect()) {
+                doubtful.remove(&node);
+            }
+        }
+    }
+    for boxes in Vec::from_iter(doubtful).chunks(CALLS_AT_ONCE_MAX) {
         let mut checks = Vec::new();
         for &node in boxes {
             let (wanted, earlier) = (wanted_of(node), earlier.remove(&node).unwrap_or_default());

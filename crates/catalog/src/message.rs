@@ -61,6 +61,9 @@ pub enum Request {
         #[cbor(n(2), with = "foreign")]
         first: Option<LogId>,
     },
+    /// `Digest`, of the names of the results that the receiver holds. From version 3 on.
+    #[n(7)]
+    DigestOfResults,
     /// `Result<(), String>`, once the voters have these manifests' files back.
     #[n(20)]
     Unseal(#[n(0)] Vec<Position>),

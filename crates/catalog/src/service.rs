@@ -33,6 +33,7 @@ pub async fn answer(shared: Arc<Shared>, from: NodeId, request: Request) -> Byte
         Request::Unseal(ids) => reply(unseal(shared, &ids).await),
         Request::WaitForJob(id) => reply(wait_for_job(shared, &id).await),
         Request::ListResults { unless } => reply(list_results(shared, unless).await),
+        Request::DigestOfResults => reply(digest_of_results(shared).await),
         Request::HoldResults { entry, keep, discard } => reply(hold_results(shared, entry, keep, discard).await),
         Request::HoldCaution(held) => reply(hold_caution(shared, &held).await),
         Request::Restore { committed, started } => {
@@ -110,6 +111,10 @@ async fn wait_for_job(shared: &Shared, id: &str) -> Answer<Option<Job>> {
 async fn list_results(shared: &Shared, unless: Digest) -> Answer<Option<BTreeSet<String>>> {
     let names = held_results::names(&*shared.log.context.disk).await?;
     Ok((held_results::digest_of(&names) != unless).then_some(names))
+}
+
+async fn digest_of_results(shared: &Shared) -> Answer<Digest> {
+    Ok(held_results::digest_of(&held_results::names(&*shared.log.context.disk).await?))
 }
 
 /// The entry goes first, so that a log that contains a witness's entry has all of its results.

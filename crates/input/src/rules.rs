@@ -64,6 +64,8 @@ pub enum Rule {
     ZonesOfResults,
     /// Definitions may have the options that these rules bring.
     ThirdTableOptions,
+    /// Boxes send and ask for less between a window's close and its result.
+    ShortPath,
     /// A schedule can be an alert, and the log keeps its warnings and their receivers.
     Warnings,
     /// A query can read each window's first result.
@@ -77,8 +79,8 @@ impl Rule {
             KnownResends | WholeWithdrawals | LoadSpans | OwedReceipts | StreamFronts | SetAsideCounts
             | KeptCautions | RestoreDoubts | JudgedResults | StatedRanges => Rules::V2,
             LoadDebts | StatedReach | Conflicts | SkippedRows | KnownShares | ConfirmedTables | DeclaredSources
-            | ProvedStreams | RememberedInput | BackdatedLookups | ZonesOfResults | ThirdTableOptions | Warnings
-            | FirstResults => Rules::V3,
+            | ProvedStreams | RememberedInput | BackdatedLookups | ZonesOfResults | ThirdTableOptions | ShortPath
+            | Warnings | FirstResults => Rules::V3,
         }
     }
 }
