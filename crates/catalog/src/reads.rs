@@ -44,6 +44,8 @@ macro_rules! reads {
 reads! {
     0 fn position() -> Position = |state| state.position();
     1 fn table(0 name: String) -> Option<Table> = |state| state.input().table(&name);
+    200 fn position_and_table(0 name: String) -> (Position, Option<Table>) =
+        |state| (state.position(), state.input().table(&name).or_else(|| state.input().table(&name.to_lowercase())));
     2 fn tables() -> Vec<Table> = |state| state.input().tables();
     3 fn feeds(0 table: String, 1 before: Window) -> Vec<Feed> = |state| state.feeds(&table, before);
     4 fn lookup_versions(0 table: String) -> BTreeMap<Position, LookupVersion> =
@@ -129,6 +131,7 @@ impl Read {
             self,
             Self::position {}
                 | Self::table { .. }
+                | Self::position_and_table { .. }
                 | Self::tables {}
                 | Self::definitions {}
                 | Self::setting { .. }

@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
-use xorcast_catalog::{Applied, Catalog, Command, Position, Refusal, Table};
+use xorcast_catalog::{Applied, Catalog, Command, Position, Refusal, Rule, Table};
 use xorcast_live::Live;
 use xorcast_model::engine::{Engine, TableInfo};
 use xorcast_model::{Cpu, Design, Digest, Scratch, Window, wire};
@@ -111,6 +111,10 @@ impl Ingester {
 
     /// In this order, so that the log refuses what is stored by this definition once the table has another.
     pub async fn position_and_table(&self, name: &str) -> Result<(Position, Table)> {
+        if self.catalog.rules().has(Rule::ShortPath) {
+            let (position, table) = self.catalog.position_and_table(name.to_owned(), self.catalog.deadline()).await?;
+            return Ok((position, table.ok_or_else(|| Refusal::NoTable(name.to_owned()))?));
+        }
         loop {
             let (position, table) = (self.catalog.position(self.catalog.deadline()).await?, self.table(name).await?);
             // Otherwise it was made between the two reads, and the position is of no use with it.

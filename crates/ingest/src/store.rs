@@ -73,7 +73,9 @@ impl Ingester {
             let read = engine.read_noting_windows(&definition, &path, &name, &mut |it| packer.push(it), &mut note)?;
             packer.flush().map(|()| (read, spills))
         });
-        let objects = filled.map(|filled| self.put(table, filled, |_| false)).buffered(PUTS_AT_ONCE_MAX).try_concat();
+        let now_unix_ms = self.host.unix_ms();
+        let is_urgent = |window: Window| !table.is_lookup && window.is_closing(now_unix_ms, table.window_s);
+        let objects = filled.map(|filled| self.put(table, filled, is_urgent)).buffered(PUTS_AT_ONCE_MAX).try_concat();
         // The hashing comes after the parsing, so that it hides behind the broadcast.
         let read = async { Ok((parse.await?, self.digests_of(&delivery).await?)) };
         let (((FileRead { rows, bad_rows, unpacked, row_digest }, spills), digests), objects) =

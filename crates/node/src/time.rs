@@ -65,11 +65,11 @@ async fn keep_presence(node: Node) {
     }
 }
 
-/// For the stamps of a box that has no spool and does not lead.
+/// In good time, so that no file at a window's close waits for a survey.
 async fn keep_known(node: Node) {
     loop {
         sleep(SURVEY_INTERVAL / 6).await;
-        _ = node.grid_unix_ms().await;
+        node.survey_if_older_than(SURVEY_INTERVAL * 3 / 4).await;
     }
 }
 
@@ -81,13 +81,21 @@ impl Node {
 
     /// Fails only until the first time that enough clocks agree.
     pub(crate) async fn grid_unix_ms(&self) -> Result<i64> {
+        self.survey_if_older_than(SURVEY_INTERVAL).await;
+        self.grid_time.carried().ok_or_else(|| Error::unavailable("too few boxes agree on the time"))
+    }
+
+    async fn survey_if_older_than(&self, age: Duration) {
         let GridTime { known, surveying, .. } = &*self.grid_time;
+        let is_due = || known.lock().is_none_or(|(at, _)| at.elapsed() > age);
+        if !is_due() {
+            return;
+        }
         let _turn = surveying.lock().await;
-        if known.lock().is_none_or(|(at, _)| at.elapsed() > SURVEY_INTERVAL) {
+        if is_due() {
             let unix_ms = self.survey().await.or_else(|| self.grid_time.carried());
             *known.lock() = unix_ms.map(|unix_ms| (Instant::now(), unix_ms));
         }
-        self.grid_time.carried().ok_or_else(|| Error::unavailable("too few boxes agree on the time"))
     }
 
     /// For stamps, which cannot wait: the grid's time if this box has learnt it, and otherwise its own.

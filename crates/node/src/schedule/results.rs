@@ -73,7 +73,7 @@ impl Node {
         let job = match newest {
             Some(job) if wanted.is_met_by(&job) => job,
             older => {
-                self.find_schedule(name).await?.ok_or_else(|| no_schedule(name))?;
+                let exists = async { self.find_schedule(name).await?.ok_or_else(|| no_schedule(name)) };
                 // The next result's shares need the outputs that this one's do, so those are fetched meanwhile.
                 let wants_shares = query.wait_ms > 0 && query.shares.unwrap_or(!only_final);
                 let prepare = async {
@@ -82,10 +82,13 @@ impl Node {
                     }
                     std::future::pending().await
                 };
-                tokio::select! { biased;
-                    job = timeout_at(deadline, self.watch_for(&wanted)) => job.map_err(|_| none_yet(query))?,
-                    never = prepare => never,
-                }
+                let wait = async {
+                    tokio::select! { biased;
+                        job = timeout_at(deadline, self.watch_for(&wanted)) => Ok(job),
+                        never = prepare => never,
+                    }
+                };
+                tokio::try_join!(biased; exists, wait)?.1.map_err(|_| none_yet(query))?
             }
         };
 
