@@ -9,11 +9,11 @@ use xorcast_log::{Application, Context, LeaderId, Leadership, NoAnswer, StateMac
 use xorcast_model::{NodeId, cbor};
 use xorcast_net::Class;
 
-use crate::State;
 use crate::hand_in::HandIn;
 use crate::held_cautions::HeldCaution;
 use crate::machine::{Legacy, Machine, Verdict};
 use crate::message::Request;
+use crate::{State, entry};
 
 const KEEPER_WAIT_MAX: Duration = Duration::from_secs(1);
 
@@ -42,7 +42,9 @@ impl Application for Hooks {
 
     /// Has boxes hold the command's caution, if it has one.
     async fn before_answer(&self, leadership: &Leadership, command: &[u8], verdict: &[u8]) -> Result<(), NoAnswer> {
-        let (Ok(command), Ok(Ok(_))) = (cbor::decode(command), cbor::decode::<Verdict>(verdict)) else { return Ok(()) };
+        let (Ok(command), Ok(Ok(_))) = (entry::decode(command), cbor::decode::<Verdict>(verdict)) else {
+            return Ok(());
+        };
         let (caution, missed) = leadership.state(|Machine(state, _)| state.with_files(|it| it.caution_after(&command)));
         // The command has just had these files brought back, so this is a retry that comes minutes late.
         let Some(caution) = missed.is_empty().then_some(caution).ok_or(NoAnswer::TimedOut)? else { return Ok(()) };

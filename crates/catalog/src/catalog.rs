@@ -121,7 +121,7 @@ impl Catalog {
     }
 
     async fn propose_as_it_is(&self, command: &Command, haste: Haste, mut deadline: Instant) -> Result<Applied> {
-        let (log, encoded) = (&self.shared.log, cbor::encode(command));
+        let (log, encoded) = (&self.shared.log, crate::entry::encode(command, self.rules()));
         let (applied, entry) = loop {
             let (verdict, entry) = match comes_from_every_box(command) {
                 true => log.propose_gathered(encoded.clone(), haste, &mut deadline).await?,

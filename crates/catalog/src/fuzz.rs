@@ -15,7 +15,7 @@ use crate::{Applier, Command, Intake, JobFilter, PAGE_ITEMS_MAX, State, held_res
 pub fn run(bytes: &[u8]) {
     load_records(bytes);
     let parts = || bytes.split(|&byte| byte == SEPARATOR);
-    let state = apply(parts().filter_map(|part| cbor::decode(part).ok()));
+    let state = apply(parts().filter_map(|part| crate::entry::decode(part).ok()));
     parts()
         .filter_map(|part| cbor::decode::<Read>(part).ok())
         .for_each(|read| drop(state.with_files(|it| read.answer(it))));

@@ -4,7 +4,7 @@
 //!
 //! | Modules | Job |
 //! |---|---|
-//! | `machine`, `application` | What the log asks of its application |
+//! | `machine`, `entry`, `application` | What the log asks of its application |
 //! | `held_cautions`, `held_results`, `holders`, `outdated_results` | What boxes hold in case the log is lost |
 //! | `hand_in`, `restoring`, `amnesia` | How that comes back after a forced recovery |
 //! | `message`, `service`, `reads` | What boxes ask of each other |
@@ -13,6 +13,7 @@
 mod amnesia;
 mod application;
 mod catalog;
+mod entry;
 mod error;
 #[doc(hidden)]
 pub mod fuzz;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use xorcast_log::{ClusterVersion, LogIdentity, Opening, Outcome, SnapshotMeta, StateMachine, Terms, Unversioned};
 use xorcast_model::cbor;
 
-use crate::{Applied, Applier, Command, Refusal, Rules, State};
+use crate::{Applied, Applier, Refusal, Rules, State, entry};
 
 pub type Verdict = Result<Applied, Refusal>;
 
@@ -20,7 +20,7 @@ impl Machine {
 
 impl StateMachine for Machine {
     fn apply(&mut self, command: &[u8]) -> io::Result<Outcome> {
-        let command: Command = cbor::decode(command)?;
+        let command = entry::decode(command)?;
         let is_idempotent = command.is_idempotent();
         let applied = self.1.apply(&mut self.0, command);
         let verdict = cbor::encode(&applied);
@@ -33,7 +33,7 @@ impl StateMachine for Machine {
         if !memo.is_empty() {
             return Ok(memo.clone());
         }
-        let job = cbor::decode::<Command>(command)?.job_id().and_then(|id| self.0.job(id));
+        let job = entry::decode(command)?.job_id().and_then(|id| self.0.job(id));
         Ok(cbor::encode::<Verdict>(&Ok(job.map_or(Applied::Changed, |job| Applied::Job(Box::new(job))))))
     }
 
