@@ -20,7 +20,7 @@ use crate::{Protection, ROLL_CALL, Vault, VaultError, margin};
 
 /// Longer than the link takes to see that a paused box is down.
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(1);
-/// From the start of a put. An answer to the question would be as old by the time that the last had come.
+/// From a put's first answer. An answer to the question would be as old by the time that the last had come.
 const PUT_CONFIRMS_FOR: Duration = Duration::from_millis(300);
 /// Once an object is known to be readable, its other keepers have as long again to answer, and this.
 const LAGGARD_GRACE: Duration = Duration::from_millis(100);
@@ -172,7 +172,7 @@ impl Vault {
 
     /// Returns once keepers have just confirmed, or stored anew, all the copies that `put` gives an output, and enough
     /// for the loss of `s` boxes, which is more while the grid's s is being lowered. A part
-    /// that was stored a while ago may have lost any number of them since. Of one that this box has only just put, the
+    /// that was stored a while ago may have lost any number of them since. Of one that has only just been put, the
     /// keepers' answers to that are the confirmation.
     pub async fn secure_output(&self, output: &mut xorcast_model::Output, s: u16) -> Result<(), VaultError> {
         let copies = self.boxes_needed(Protection::Copies).max(usize::from(s) + 1);
@@ -181,9 +181,16 @@ impl Vault {
         self.secure(objects, Protection::Copies, copies, Look::Disk).await
     }
 
+    /// Some box has put this part, and began no earlier than `began`.
+    pub fn note_output_put(&self, id: ObjectId, began: Instant) {
+        let fresh = &mut *self.0.fresh_outputs.lock();
+        fresh.retain(|_, began| began.elapsed() < CONFIRMATION_WAIT);
+        fresh.insert(id, began);
+    }
+
+    /// Its keepers' words are no older than those that a confirmation accepts.
     fn is_just_put(&self, object: &Object, copies: usize) -> bool {
-        let is_it = |&(id, began): &(ObjectId, Instant)| id == object.id && began.elapsed() < PUT_CONFIRMS_FOR;
-        self.0.last_output.lock().as_ref().is_some_and(is_it)
+        self.0.fresh_outputs.lock().get(&object.id).is_some_and(|began| began.elapsed() < CONFIRMATION_WAIT)
             && self.is_protected_on(object, Protection::Copies, copies, |node| !self.0.link.is_up(node))
     }
 

@@ -26,7 +26,7 @@ pub struct Holds(Arc<Mutex<State>>);
 struct State {
     last_hold: u64,
     open: BTreeSet<u64>,
-    /// With the last hold that had begun when each put did, and that time.
+    /// With the last hold that had begun when each put did, and the time of the oldest word that a keeper may have given.
     puts: BTreeMap<ObjectId, (u64, Instant)>,
 }
 
@@ -56,7 +56,12 @@ impl Holds {
         }
     }
 
-    /// Since the put of a held object began.
+    /// The first other box has just answered. Until then the object may only have been queueing.
+    pub fn note_first_answer(&self, id: ObjectId) {
+        self.0.lock().puts.entry(id).and_modify(|(_, at)| *at = Instant::now());
+    }
+
+    /// Since the first other box confirmed a held object.
     pub fn age(&self, id: ObjectId) -> Option<Duration> {
         self.0.lock().puts.get(&id).map(|(_, began)| began.elapsed())
     }

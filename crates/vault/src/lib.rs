@@ -33,6 +33,7 @@ mod spread;
 mod upkeep;
 mod volumes;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -155,8 +156,8 @@ struct Inner {
     holds: holds::Holds,
     /// The size of the objects that this box is placing now.
     sending_bytes: AtomicU64,
-    /// The output that this box put last, and when it began to.
-    last_output: Mutex<Option<(ObjectId, Instant)>>,
+    /// Parts of outputs that have lately been put, each with a time before its put began.
+    fresh_outputs: Mutex<BTreeMap<ObjectId, Instant>>,
     dealt: Mutex<outputs::Dealt>,
     rng: Mutex<SmallRng>,
     own_copies: std::sync::OnceLock<Box<fetch::OwnCopies>>,
@@ -188,7 +189,7 @@ impl Vault {
             asker,
             holds,
             sending_bytes,
-            last_output: Mutex::default(),
+            fresh_outputs: Mutex::default(),
             dealt: Mutex::default(),
             rng,
             own_copies: Default::default(),

@@ -13,6 +13,19 @@ use crate::plan::spares_wanted;
 /// What a pack takes of a disk at least.
 const BLOCK_BYTES: u64 = 4 << 10;
 
+/// Spares for so small an output cost less than waiting to see whether they are needed.
+const SMALL_BYTES_MAX: u64 = 512 << 10;
+
+/// Beside the boxes that one multicast must reach. Some of those may have failed a moment ago, and some sync slowly.
+fn spares_beside(needed: usize, bytes: u64) -> usize {
+    if bytes <= SMALL_BYTES_MAX { needed.div_ceil(3) } else { spares_wanted(needed) }
+}
+
+/// How many of the boxes of one multicast are spares.
+pub fn spares_among(boxes: usize, bytes: u64) -> usize {
+    (0..boxes).rev().find(|&needed| needed + spares_beside(needed, bytes) <= boxes).map_or(0, |needed| boxes - needed)
+}
+
 /// How many of `copies` must be left after the loss of any one segment.
 pub fn far_copies(copies: usize) -> usize {
     1 + copies.saturating_sub(1) / 4
@@ -76,15 +89,16 @@ impl Dealt {
 }
 
 /// The boxes to ask first, from the segments in the order of their first candidates. Those of one segment get one
-/// multicast, so spares cost no air there. A lone copy gets one only if it is `is_small`.
-pub fn choose(grid: &Grid, candidates: &[NodeId], copies: usize, is_small: bool) -> Vec<NodeId> {
+/// multicast, so spares cost no air there. A lone copy gets one only if it is small.
+pub fn choose(grid: &Grid, candidates: &[NodeId], copies: usize, bytes: u64) -> Vec<NodeId> {
     let (groups, far) = (by_segment(grid, candidates), far_copies(copies));
     let (mut targets, mut counted) = (Vec::new(), 0);
     for segment in candidates.iter().map(|&node| grid.segment_of(node)).unique() {
         let boxes = &groups[&segment];
         let most = copies - far.min(candidates.len() - boxes.len());
         let needed = most.min(copies - counted).min(boxes.len());
-        let spares = if needed > 1 || counted == 0 { spares_wanted(needed) } else { needed * usize::from(is_small) };
+        let has_spares = needed > 1 || counted == 0 || bytes <= SMALL_BYTES_MAX;
+        let spares = if has_spares { spares_beside(needed, bytes) } else { 0 };
         targets.extend(boxes.iter().take(needed + spares));
         counted += needed;
     }

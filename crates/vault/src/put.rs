@@ -18,8 +18,6 @@ use crate::plan::{Code, K_MAX, Supply, choose_code};
 use crate::spread::Spread;
 use crate::{Far, Freshness, OBJECT_CHUNKS_MAX, Protection, Purpose, Vault, VaultError, bytes_max, outputs};
 
-/// An output this small goes to a spare box on another segment at once: that costs less than waiting to see.
-const SMALL_OUTPUT_BYTES_MAX: u64 = 256 << 10;
 /// A result would wait for a segment whose share is this much smaller than our own.
 const THIN_SHARE_DIVISOR: u64 = 4;
 
@@ -187,7 +185,7 @@ impl Vault {
         let began = tokio::time::Instant::now();
         let object = self.place_rows(&content, definition, &cell, first_slot, Failures::new()).await?;
         if protection == Protection::Copies {
-            *self.0.last_output.lock() = Some((object.id, began));
+            self.note_output_put(object.id, began);
         }
         match far {
             Some(Far::Input) => self.outlast_segment(&content, object).await,
@@ -304,6 +302,7 @@ impl Vault {
 
     fn choose_for_copies(&self, content: &Content, mut candidates: Vec<NodeId>) -> Option<Vec<NodeId>> {
         let (link, grid, copies) = (&self.0.link, self.0.link.grid(), content.boxes_needed);
+        candidates.sort_by_cached_key(|&it| !link.keeps_pace(it));
         // With one far copy, to send the others away too would double the airtime.
         if content.takes_turns && outputs::far_copies(copies) > 1 {
             self.0.dealt.lock().sort(&grid, &mut candidates);
@@ -313,13 +312,12 @@ impl Vault {
                 (link.has_been_late(it, Lateness::Costly) || !link.keeps_pace(it), is_thin(it))
             });
         }
-        let is_small = content.manifest.bytes() <= SMALL_OUTPUT_BYTES_MAX;
-        let mut targets =
-            (candidates.len() >= copies).then(|| outputs::choose(&grid, &candidates, copies, is_small))?;
+        let bytes = content.manifest.bytes();
+        let mut targets = (candidates.len() >= copies).then(|| outputs::choose(&grid, &candidates, copies, bytes))?;
         candidates.retain(|&it| !link.has_been_late(it, Lateness::Costly) && link.keeps_pace(it));
         outputs::outlast_voters(&grid, &mut targets, &candidates, copies, |it| self.0.shelf.policy.is_voter(it));
         if content.takes_turns {
-            self.0.dealt.lock().note(&targets, content.manifest.bytes());
+            self.0.dealt.lock().note(&targets, bytes);
         }
         Some(targets)
     }

@@ -9,14 +9,14 @@ use xorcast_model::{NodeId, wire};
 use xorcast_net::{Class, Lateness, Link};
 
 use crate::keeper::{Kept, reply, serve_typed};
-use crate::plan::spares_wanted;
+use crate::outputs::spares_among;
 use crate::{KEEP_CHUNKS, RELAY, Vault};
 
 /// For fewer boxes, a copy each takes no more air.
 pub const BOXES_MIN: usize = 3;
 /// After the latest answer, beyond the time that all before it took.
 const GRACE: Duration = Duration::from_millis(100);
-/// Most relays have answered before they are pinged.
+/// Most relays of a short request have answered before they are pinged.
 const UNWATCHED_TIME: Duration = Duration::from_millis(30);
 /// A request that takes longer is given to a second relay if the first fails. A copy for each box would take far more air.
 const SHORT_AIRTIME_MAX: Duration = Duration::from_millis(10);
@@ -31,9 +31,10 @@ pub fn serve(vault: &Vault) {
 
 /// It does not wait for the spares.
 async fn pass_on(link: &Link, boxes: &[NodeId], class: Class, request: Bytes) -> Vec<(NodeId, Kept)> {
+    let spares = spares_among(boxes.len(), request.len() as u64);
     let (mut replies, began) = (link.multicall(boxes, KEEP_CHUNKS, class, request), Instant::now());
     let (mut answers, mut patience) = (Vec::<(NodeId, Kept)>::new(), Duration::MAX);
-    while answers.iter().filter(|(_, kept)| kept.is_ok()).count() + spares_wanted(boxes.len()) < boxes.len()
+    while answers.iter().filter(|(_, kept)| kept.is_ok()).count() + spares < boxes.len()
         && let Ok(Some((node, kept))) = timeout(patience, replies.next()).await
     {
         let kept: Kept = reply(kept).flatten();
@@ -66,7 +67,9 @@ async fn ask_first(
 ) -> Option<Vec<(NodeId, Kept)>> {
     let relay = boxes[0];
     let straggles = async {
-        sleep(UNWATCHED_TIME + 3 * airtime).await;
+        if airtime <= SHORT_AIRTIME_MAX {
+            sleep(UNWATCHED_TIME + 3 * airtime).await;
+        }
         link.straggles(relay).await;
     };
     let answers: Option<Vec<(NodeId, Kept)>> = tokio::select! { biased;

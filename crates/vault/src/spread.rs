@@ -316,6 +316,10 @@ impl<'a> Spread<'a> {
         let is_new = |shard| placement.k == 1 || placement.keepers.iter().all(|keeper| keeper.shard != shard);
         match kept.and_then(|shard| is_new(shard).then_some(shard).ok_or(Refusal::Missing)) {
             Ok(shard) => {
+                let me = self.vault.0.link.id();
+                if node != me && placement.keepers.iter().all(|keeper| keeper.node == me) {
+                    self.vault.0.holds.note_first_answer(self.object.id);
+                }
                 placement.keepers.push(Keeper { node, shard });
                 placement.shards = placement.shards.max(shard.saturating_add(1));
                 self.failures.remove(&node);

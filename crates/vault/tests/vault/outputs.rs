@@ -104,3 +104,17 @@ async fn an_output_outlasts_the_disks_of_all_voters() {
         assert!(keepers.iter().any(|&it| it >= 3), "{keepers:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_small_output_does_not_wait_for_boxes_that_have_just_failed() {
+    let mut times_ms = Vec::new();
+    for first in 1..13 {
+        let cluster = Cluster::on(Network::with_rate(Grid::uniform(2, 25), 0, 20_000_000), 12, 3, 0).await;
+        (first..50).step_by(8).for_each(|node| cluster.network.pause(id(node)));
+        let began = Instant::now();
+        let object = cluster.vaults[0].put(chunks(first as u64, 8), Purpose::Output).await.unwrap();
+        assert!(keepers(&object).len() >= 13 && far_copies(&cluster, &object) >= 4);
+        times_ms.push(began.elapsed().as_millis());
+    }
+    assert!(times_ms.iter().all(|&ms| ms < 350), "{times_ms:?}");
+}
