@@ -88,7 +88,7 @@ pub fn run(subject: Subject, input: &[u8]) -> (usize, usize) {
     let owes_promises = !(garbles && subject == Subject::Log);
     let services = match subject {
         Subject::Log => (16..26).collect(),
-        _ => JOB_SERVICES.chain(26..32).chain([42, 45, 46]).chain(110..120).collect(),
+        _ => JOB_SERVICES.chain(26..32).chain([20, 42, 45, 46]).chain(110..120).collect(),
     };
     let (blows, struck) = mpsc::unbounded();
     let (meddler, mut left) = (Arc::new(Meddler { services, steps: Mutex::new(steps), blows }), count);

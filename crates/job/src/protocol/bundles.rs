@@ -1,13 +1,14 @@
 //! The messages about results that stay in their cells, and about writing the output from there.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xorcast_model::engine::{Slots, Token, TokenRange};
 use xorcast_model::{Digest, NodeId};
 
-use super::{CharterId, Input, StageRef, WeighedChunk};
+use super::{CharterId, Input, StageRef, StoredParts, WeighedChunk};
 
 /// The chunks of each slot that has any.
 pub type SlotResults = BTreeMap<u8, Vec<WeighedChunk>>;
@@ -78,6 +79,20 @@ pub struct WritePart {
     pub range: TokenRange,
     /// Each with some boxes that have it, the surest first.
     pub bundles: Vec<(BundleId, Vec<NodeId>)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Written {
+    pub stored: StoredParts,
+    /// From the request until the first put began.
+    pub before_puts: Duration,
+}
+
+/// Has a box get ready for the writers, who will pull from it at once.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct MapBundle {
+    pub introduction: Introduce,
+    pub bundle: BundleId,
 }
 
 /// Asks for the stream of a bundle's rows in a stage that writes the output.

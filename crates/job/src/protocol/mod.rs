@@ -44,6 +44,7 @@ macro_rules! requests {
 }
 
 requests! {
+    20: MapBundle => ();
     26: Order => Answer;
     27: Announce => ();
     28: Recall => Recalled;
@@ -76,7 +77,7 @@ requests! {
     112: Imported => ();
     113: KeepBundle => ();
     114: FetchBundle => Bytes;
-    115: WritePart => StoredParts;
+    115: WritePart => Written;
     116: PullBundle => Bytes;
     117: PassOn => ();
     118: MilestonePlace => ();

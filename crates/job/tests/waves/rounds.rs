@@ -627,7 +627,11 @@ const THIN: Setup = Setup { keys_per_segment: 10_000, rows_per_box: 1500, bits_p
 
 impl Open {
     async fn thin(verb: &'static str) -> Self {
-        let mut open = Self { rows_per_file: 100, ..Self::start(THIN, verb).await };
+        Self::thin_at(verb, THIN).await
+    }
+
+    async fn thin_at(verb: &'static str, setup: Setup) -> Self {
+        let mut open = Self { rows_per_file: 100, ..Self::start(setup, verb).await };
         for _ in 0..2 {
             open.round().await;
             // Most results stand.
@@ -646,6 +650,17 @@ async fn large_results_stay_in_their_cells_and_boxes_on_many_segments_write_the_
     }
     open.cluster.run("combine").await;
     assert_eq!(counted(&Open::thin("rekey").await.job().await, "writers"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn smaller_results_have_writers_only_for_a_windows_first_output() {
+    let mut open = Open::thin_at("group", Setup { bits_per_second: 20_000_000, ..THIN }).await;
+    let first = open.spec();
+    let (output, stats) = open.cluster.boxes[0].worker.coordinate(first).await.unwrap();
+    let revision = JobSpec { earlier_output: output.parts.clone(), ..open.spec() };
+    open.cluster.check_output(0, "group", output, &stats).await;
+    let later = open.cluster.check(0, "group", revision).await;
+    assert!(counted(&stats, "writers") == 5 && counted(&later, "writers") == 0, "{stats:#?} {later:#?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -97,7 +97,7 @@ fn name(service: u8, kind: u8) -> &'static str {
         (62 | 115, _) => "job: write",
         (63, _) => "job: coded packets",
         (111 | 112, _) => "job: imports",
-        (113 | 114 | 116 | 117, _) => "job: bundles",
+        (20 | 113 | 114 | 116 | 117, _) => "job: bundles",
         (43..=63 | 110..=119, _) => "job",
         (65, _) => "time",
         (67 | 68, _) => "soundings",

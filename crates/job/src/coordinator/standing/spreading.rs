@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use tokio::time::Instant;
 use xorcast_model::engine::{Plan, StageInfo, Token, TokenRange};
 use xorcast_model::{JobError, NodeId, wire};
 use xorcast_net::Class;
@@ -22,11 +23,13 @@ use crate::protocol::*;
 use crate::results::Results;
 use crate::worker::fetch_bundle;
 
-/// Results stay in their cells once they would take the coordinator's segment this long, or have so many bytes. Less is not
-/// worth the further round trips, or the frames that a revision can share with the result before.
+/// A window's first results stay in their cells once they would take the coordinator's segment this long. It would carry them
+/// three times, and writers cost a round trip.
+const FIRST_AIRTIME_MAX: Duration = Duration::from_millis(60);
+/// Nobody waits so much for others, and a revision that one box writes shares frames with the one before.
 const CENTRAL_AIRTIME_MAX: Duration = Duration::from_millis(400);
 const CENTRAL_BYTES_MAX: u64 = 5 << 20;
-const CELLS_MIN: usize = 5;
+const CELLS_MIN: usize = 4;
 const PART_BYTES_MIN: u64 = 64 << 10;
 /// Each writer asks every cell, and each part's keepers go into the log.
 const WRITERS_MAX: usize = 32;
@@ -54,8 +57,9 @@ impl Run<'_> {
         cells: usize,
     ) -> Option<StageInfo> {
         let (link, plan, info) = (&self.env.link, plan.clone(), info.clone());
-        let is_much =
-            bytes > CENTRAL_BYTES_MAX || link.airtime(link.grid().segment_of(link.id()), bytes) > CENTRAL_AIRTIME_MAX;
+        let is_first = self.job.earlier_output.is_empty() && self.preview.is_none();
+        let airtime_max = if is_first { FIRST_AIRTIME_MAX } else { CENTRAL_AIRTIME_MAX };
+        let is_much = bytes > CENTRAL_BYTES_MAX || link.airtime(link.grid().segment_of(link.id()), bytes) > airtime_max;
         (is_much && cells >= CELLS_MIN).then_some(())?;
         self.env.cpu.planning(move || plan.writer_after(&info)).await
     }
@@ -96,6 +100,7 @@ impl Run<'_> {
         let turn = usize::from(u16::from_le_bytes([self.job.key.0[14], self.job.key.0[15]])) % bundles.len();
         let parts = wanted.clamp(1, WRITERS_MAX.min(bundles.len()));
         let writers = (0..parts).map(|part| &bundles[(turn + part * bundles.len() / parts) % bundles.len()]);
+        let writers = writers.map(|it| self.holders(it)).collect_vec();
 
         let (sample, resources) = (summaries().flat_map(|it| it.sample.clone()).collect_vec(), env.resources.clone());
         let (mut header, writer) = (Results::new(self.scratch.clone()), info.clone());
@@ -111,15 +116,29 @@ impl Run<'_> {
         let named = |it: &Located| (it.summary.id, self.holders(it).into_iter().take(HOLDERS_NAMED).collect());
         let sources = bundles.iter().map(named).collect_vec();
         let first_token = |part: usize| ((part as u64) << Token::BITS) / parts as u64;
+        let introduction = Introduce { coordinator: link.id(), spec: outlined.spec.clone() };
+        // Or each would have to ask for the stage when the first writer comes.
+        for it in bundles.iter().filter(|it| writers.iter().all(|writer| writer[0] != it.delegate)) {
+            let (link, node) = (link.clone(), it.delegate);
+            let request = MapBundle { introduction: introduction.clone(), bundle: it.summary.id };
+            let tell = async move { call(&link, node, Class::Control, &request).await };
+            self.worker.spawn(self.ended.token().clone().run_until_cancelled_owned(tell));
+        }
         let ask = |Attempt { work, node }, _: &_| {
             let request = WritePart {
-                introduction: Introduce { coordinator: link.id(), spec: outlined.spec.clone() },
+                introduction: introduction.clone(),
                 range: TokenRange { first: first_token(work) as Token, last: (first_token(work + 1) - 1) as Token },
                 bundles: sources.clone(),
             };
-            async move { call(link, node, Class::Control, &request).await }
+            async move {
+                let asked_at = Instant::now();
+                let Written { stored, before_puts } = call(link, node, Class::Control, &request).await?;
+                let began = asked_at + before_puts.min(asked_at.elapsed());
+                stored.parts.iter().for_each(|part| env.vault.note_output_put(part.object.id, began));
+                Ok(stored)
+            }
         };
-        let race = Race::in_turn(link, writers.map(|it| self.holders(it).into()).collect(), true);
+        let race = Race::in_turn(link, writers.into_iter().map(Into::into).collect(), true);
         let (mut all, Finish { done, mishaps }) =
             try_join(header.store(env, output_purpose(self.job.key)), race.run(ask)).await?;
         self.timeline.note_mishaps(&link.grid(), mishaps, "writers_moved");

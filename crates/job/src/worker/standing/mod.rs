@@ -96,6 +96,7 @@ pub(super) fn serve(shared: &Arc<Shared>) {
     shared.serve(async |worker: Arc<Shared>, _, request| bundles::receive(&worker, request));
     shared.serve(async |worker: Arc<Shared>, _, FetchBundle(id)| worker.caches.bundles.content(id));
     shared.serve(|worker, _, request| writing::write_part(worker, request));
+    shared.serve(|worker, _, request| writing::map_bundle(worker, request));
     shared.serve(|worker, _, request| writing::pull(worker, request));
     let (worker, runtime) = (Arc::downgrade(shared), tokio::runtime::Handle::current());
     shared.env.vault.overhear(move |broadcast| {

@@ -3,19 +3,21 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tokio::time::Instant;
 use xorcast_model::engine::Mapped;
 use xorcast_model::wire;
 use xorcast_net::Class;
 
 use crate::attempts::{Attempt, Race};
 use crate::protocol::*;
+use crate::worker::stage::StageState;
 use crate::worker::{Shared, task};
 
 const MAPPED_BYTES_MAX: usize = 4 << 20;
 
 /// Each bundle's rows come from one box, whole.
-pub async fn write_part(worker: Arc<Shared>, request: WritePart) -> Outcome<StoredParts> {
-    let WritePart { introduction, range, bundles } = request;
+pub async fn write_part(worker: Arc<Shared>, request: WritePart) -> Outcome<Written> {
+    let (WritePart { introduction, range, bundles }, asked_at) = (request, Instant::now());
     let (stage, link) = (worker.adopt_stage(introduction.coordinator, &introduction.spec)?, &worker.env.link);
     let pull = |Attempt { work, node }, _: &_| {
         let request =
@@ -32,18 +34,21 @@ pub async fn write_part(worker: Arc<Shared>, request: WritePart) -> Outcome<Stor
     let streams: Option<Vec<_>> = pulled.done.into_iter().map(|done| Some(done?.1)).collect();
     let streams = streams.ok_or_else(|| Failure::of_box("a cell's results cannot be had"))?;
     let results = task::reduce(&worker, &stage, vec![range], streams).await?;
+    let before_puts = asked_at.elapsed();
     match task::hand_in(&stage, results).await? {
-        TaskOutput::Stored(parts) => Ok(parts),
+        TaskOutput::Stored(stored) => Ok(Written { stored, before_puts }),
         _ => Err(Failure::of_box("the stage writes no output")),
     }
 }
 
-pub async fn pull(worker: Arc<Shared>, PullBundle { stage, bundle, range }: PullBundle) -> Outcome<Bytes> {
+pub async fn map_bundle(worker: Arc<Shared>, MapBundle { introduction, bundle }: MapBundle) -> Outcome<()> {
+    mapped(&worker, &*worker.adopt_stage(introduction.coordinator, &introduction.spec)?, bundle).await.map(drop)
+}
+
+async fn mapped(worker: &Shared, stage: &StageState, bundle: BundleId) -> Outcome<Vec<Arc<dyn Mapped>>> {
     let content = worker.caches.bundles.content(bundle)?;
-    let stage = worker.stage(stage).await?;
-    let (engine, once) =
-        (stage.engine().await?.clone(), stage.mapped_bundles.lock().entry(bundle).or_default().clone());
-    let mapper = engine.clone();
+    let once = stage.mapped_bundles.lock().entry(bundle).or_default().clone();
+    let mapper = stage.engine().await?.clone();
     let map = move || {
         let chunks = wire::decode_compressed::<Bundle>(&content)?.into_values().flat_map(SlotResults::into_values);
         let chunks = Vec::from_iter(chunks.flatten().map(|chunk| chunk.content).filter(|it| !it.is_empty()));
@@ -51,7 +56,12 @@ pub async fn pull(worker: Arc<Shared>, PullBundle { stage, bundle, range }: Pull
         let map = |some: &[Bytes]| Ok(mapper.map(0, some)?);
         chunks.chunks(chunks.len().div_ceil(maps).max(1)).map(map).collect::<Outcome<Vec<_>>>()
     };
-    let mapped = once.get_or_try_init(|| stage.env.cpu.heavy(map)).await?.clone();
+    once.get_or_try_init(|| stage.env.cpu.heavy(map)).await.cloned()
+}
+
+pub async fn pull(worker: Arc<Shared>, PullBundle { stage, bundle, range }: PullBundle) -> Outcome<Bytes> {
+    let stage = worker.stage(stage).await?;
+    let (mapped, engine) = (mapped(&worker, &stage, bundle).await?, stage.engine().await?.clone());
     let cut = move || {
         let (mapped, mut stream) = (Vec::from_iter(mapped.iter().map(|it| &**it as &dyn Mapped)), Vec::new());
         if !mapped.is_empty() {
