@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::join;
 use tokio::time::{sleep, timeout};
 use xorcast_catalog::State;
 use xorcast_model::cbor::{self, Cbor};
@@ -59,7 +60,10 @@ impl Node {
                 () = leader.wait_for(|now| *now != asked).map(drop) => continue,
             }
             // A box learns of a new leader when it has something to ask the log.
-            _ = tokio::join!(self.catalog.position(self.deadline()), sleep(RETRY_DELAY));
+            tokio::select! { biased;
+                () = leader.wait_for(|now| now.is_some() && *now != asked).map(drop) => {}
+                _ = join(self.catalog.position(self.deadline()), sleep(RETRY_DELAY)) => {}
+            }
         }
     }
 }
