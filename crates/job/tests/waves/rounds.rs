@@ -735,3 +735,23 @@ async fn a_job_that_adds_a_backlog_leaves_the_air_while_it_is_suspended() {
     let (stats, ()) = tokio::join!(cluster.check(0, "group", spec), interrupt);
     assert!(counted(&stats, "suspensions") == 1 && counted(&stats, "reused") > 0, "{stats:#?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn writers_do_not_wait_until_a_holder_of_results_is_found_down() {
+    let mut seconds = Vec::new();
+    for paused in [None, Some(NodeId(23))] {
+        let mut open = Open::thin_at("group", Setup { bits_per_second: 20_000_000, ..THIN }).await;
+        let (spec, cluster) = (open.spec(), &open.cluster);
+        let key = spec.key;
+        // By then its members have the results too.
+        cluster.check(0, "group", JobSpec { key: Digest::of(b"before"), ..spec.clone() }).await;
+        let strike = async {
+            while cluster.boxes[0].worker.phase(key) != Some(Phase::Output) {
+                sleep(Duration::from_millis(1)).await;
+            }
+            paused.into_iter().for_each(|node| cluster.network.pause(node));
+        };
+        seconds.push(tokio::join!(cluster.check(0, "group", spec), strike).0.seconds["output"]);
+    }
+    assert!(seconds[1] < seconds[0] + 0.35, "{seconds:?}");
+}

@@ -3,12 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tokio::time::Instant;
+use futures::future::{OptionFuture, try_join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
 use xorcast_model::engine::Mapped;
-use xorcast_model::wire;
-use xorcast_net::Class;
+use xorcast_model::{JobError, NodeId, wire};
+use xorcast_net::{Class, Link};
 
-use crate::attempts::{Attempt, Race};
 use crate::protocol::*;
 use crate::worker::stage::StageState;
 use crate::worker::{Shared, task};
@@ -19,25 +22,49 @@ const MAPPED_BYTES_MAX: usize = 4 << 20;
 pub async fn write_part(worker: Arc<Shared>, request: WritePart) -> Outcome<Written> {
     let (WritePart { introduction, range, bundles }, asked_at) = (request, Instant::now());
     let (stage, link) = (worker.adopt_stage(introduction.coordinator, &introduction.spec)?, &worker.env.link);
-    let pull = |Attempt { work, node }, _: &_| {
-        let request =
-            PullBundle { stage: StageRef::new(stage.key, introduction.coordinator), bundle: bundles[work].0, range };
-        let (cpu, scratch) = (&stage.env.cpu, stage.env.resources.scratch.clone());
-        async move {
-            let stream = call(link, node, Class::Plain, &request).await?;
-            Ok(cpu.brief(move || scratch.keep(stream)).await?)
-        }
+    let (answered, cpu) = (watch::Sender::new(0), &stage.env.cpu);
+    // These boxes have only just answered, and pings to all of them would take more air than the rows.
+    let is_late = async {
+        _ = answered.subscribe().wait_for(|&count| 2 * count >= bundles.len()).await.map(drop);
+        sleep(asked_at.elapsed() / 2).await;
     };
-    // These boxes have only just answered. Pings from every writer would take more air than the rows.
-    let race = Race::in_turn(link, bundles.iter().map(|(_, holders)| holders.clone().into()).collect(), false);
-    let (pulled, _) = tokio::try_join!(biased; race.run(pull), stage.engine())?;
-    let streams: Option<Vec<_>> = pulled.done.into_iter().map(|done| Some(done?.1)).collect();
-    let streams = streams.ok_or_else(|| Failure::of_box("a cell's results cannot be had"))?;
+    let is_late = is_late.shared();
+    let pull = async |(bundle, holders): &(BundleId, Vec<NodeId>)| {
+        let request = PullBundle { stage: StageRef::new(stage.key, introduction.coordinator), bundle: *bundle, range };
+        let stream = pull_from_any(link, holders, &request, is_late.clone()).await?;
+        answered.send_modify(|count| *count += 1);
+        let scratch = stage.env.resources.scratch.clone();
+        Ok(cpu.brief(move || scratch.keep(stream)).await?)
+    };
+    let (streams, _) = tokio::try_join!(biased; try_join_all(bundles.iter().map(pull)), stage.engine())?;
     let results = task::reduce(&worker, &stage, vec![range], streams).await?;
     let before_puts = asked_at.elapsed();
     match task::hand_in(&stage, results).await? {
         TaskOutput::Stored(stored) => Ok(Written { stored, before_puts }),
         _ => Err(Failure::of_box("the stage writes no output")),
+    }
+}
+
+/// Asks the next holder too whenever one fails, or straggles once it `is_late`.
+async fn pull_from_any(
+    link: &Link,
+    holders: &[NodeId],
+    request: &PullBundle,
+    is_late: impl Future<Output = ()> + Clone,
+) -> Outcome<Bytes> {
+    let (mut holders, mut pulls) = (holders.iter().copied().filter(|&it| link.is_up(it)), FuturesUnordered::new());
+    loop {
+        let node = holders.next();
+        pulls.extend(node.map(|node| call(link, node, Class::Plain, request)));
+        let straggles = OptionFuture::from(node.map(|node| is_late.clone().then(move |()| link.straggles(node))));
+        tokio::select! { biased;
+            pulled = pulls.next() => match pulled {
+                Some(outcome @ (Ok(_) | Err(Failure::Job(JobError::Query(_))))) => return outcome,
+                Some(Err(_)) => {}
+                None => return Err(Failure::of_box("a cell's results cannot be had")),
+            },
+            Some(()) = straggles => {}
+        }
     }
 }
 
