@@ -45,7 +45,7 @@ These are single runs of `xorcast-sim main-job --spools`. The changes were added
 | Keepers are not asked again within 300 ms of their first answer | Those questions: full files | 122 kB | under 7 kB |
 | A third more boxes are asked for a small output, and its relay is pinged at once | The output's phase: fleet; ten | 0.49; 0.66 s | 0.28; 0.72 s |
 | The output comes in slices | From hearing to the last byte: fleet; ten | 0.15; 0.96 s | 0.09; 0.61 s |
-| A listing has what differs in front | Its bytes, in a batch of 12 | @B@ | @N@ |
+| A listing has what differs in front | Its bytes in a batch of 12, by its test | over 130 | under 105 |
 
 Together, the fleet's result came after 1.16 s for 1.61, and ten's last byte after 3.32 s for 4.74.
 
