@@ -8,6 +8,7 @@ pub mod foreign;
 pub mod fuzz;
 pub mod log;
 pub mod machine;
+mod notices;
 pub mod parcel;
 pub mod peer;
 pub mod pulse;

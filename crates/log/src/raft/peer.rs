@@ -5,9 +5,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::select_ok;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::future::{BoxFuture, select_ok};
+use futures::stream::{BoxStream, FuturesUnordered};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt};
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, RaftNetworkFactory, RaftNetworkV2};
@@ -29,7 +29,7 @@ use super::foreign::Coded;
 use super::log::Log;
 use super::parcel::{Parcel, Part};
 use super::pulse::Pulse;
-use super::{Metrics, Snapshot, Types, Vote};
+use super::{Metrics, Snapshot, Types, Vote, notices};
 use crate::context::Context;
 use crate::message::{Appended, Ballot, NoAnswer, Request};
 
@@ -43,6 +43,8 @@ const SHORT_APPENDS_MAX: usize = 2;
 const PART_BATCHES: usize = 16;
 /// Openraft sends no heartbeat while one is pending. So another follows after 2, then 4, then 8 intervals.
 const HEARTBEAT_REPEATS_MAX: u32 = 3;
+
+type Answer = Result<AppendResult<Types>, RPCError<Types>>;
 
 #[derive(Clone)]
 pub struct Peers {
@@ -139,6 +141,16 @@ impl Peer {
             }
         }
         Ok(())
+    }
+
+    async fn replicate(&self, request: AppendEntriesRequest<Types>) -> Answer {
+        match self.append(request).await.map_err(unreachable)? {
+            Appended::HigherVote(vote) => Ok(Appended::HigherVote(as_hearsay(vote)).into()),
+            appended => {
+                self.peers.pulse.note_answer(self.node);
+                Ok(appended.into())
+            }
+        }
     }
 
     async fn append(&self, mut request: AppendEntriesRequest<Types>) -> Result<Appended, NoAnswer> {
@@ -296,13 +308,20 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        match self.append(request).await.map_err(unreachable)? {
-            Appended::HigherVote(vote) => Ok(Appended::HigherVote(as_hearsay(vote)).into()),
-            appended => {
-                self.peers.pulse.note_answer(self.node);
-                Ok(appended.into())
-            }
-        }
+        self.replicate(request).await
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, Answer>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + OptionalSend + Unpin + 'static,
+    {
+        let peer = &*self;
+        let answers = notices::send_merged(requests, peer.peers.context.pace.heartbeat, |it| peer.replicate(it));
+        Box::pin(std::future::ready(Ok(answers.boxed())))
     }
 
     async fn vote(
