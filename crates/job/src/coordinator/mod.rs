@@ -131,11 +131,11 @@ impl<'a> Run<'a> {
     async fn all_steps(&mut self) -> Outcome<Vec<OutputPart>> {
         let (engine, query) = (self.env.engine.clone(), self.job.query.clone());
         let plan = self.env.cpu.planning(move || engine.plan(&query)).await?;
-        let plan = self.resume(plan).await?;
-        let borrowing = if self.steps.finished.is_empty() { self.borrowing(&plan).await? } else { None };
+        let own_plan = self.resume(plan).await?;
+        let borrowing = if self.steps.finished.is_empty() { self.borrowing(&own_plan).await? } else { None };
         let (mut plan, mut loan) = match borrowing {
             Some((plan, loan)) => (plan, Some(loan)),
-            None => (self.as_rounds_left_it(plan).await, None),
+            None => (self.as_rounds_left_it(own_plan.clone()).await, None),
         };
         loop {
             self.timeline.enter(Phase::Plan);
@@ -153,7 +153,15 @@ impl<'a> Run<'a> {
                 },
             };
             self.leave_milestone();
-            let outputs = match self.try_stage(&plan, &info, loan.take()).await? {
+            let tried = self.try_stage(&plan, &info, loan.take()).await;
+            // The lender's map may fail on a row that this query leaves out. Any other such failure will come again.
+            let may_be_lenders = self.lender.is_some() && self.steps.finished.is_empty() && !self.is_round;
+            if may_be_lenders && matches!(tried, Err(Failure::Job(JobError::Query(_)))) {
+                self.lender = None;
+                plan = self.as_rounds_left_it(own_plan.clone()).await;
+                continue;
+            }
+            let outputs = match tried? {
                 Tried::Ran(Some(outputs)) => outputs,
                 Tried::Ran(None) => return Ok(Vec::new()),
                 Tried::Lost(bet) => {

@@ -589,6 +589,25 @@ async fn a_borrower_does_not_wait_for_a_charter_that_its_lender_has_given_up() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_row_that_fails_the_lenders_map_does_not_fail_the_borrower() {
+    let mut open = Open::start(SETUP, "group").await;
+    open.fill().await;
+    // The toy's map cannot fail, so each order gets the answer that it would if it did.
+    let failed = wire::encode(&(1u8, 1u8, JobError::Query("cannot cast 'x'".to_owned())));
+    for node in open.cluster.network.grid().nodes() {
+        open.cluster.network.intercept(node, |service, handler| {
+            let failed = failed.clone();
+            if service.0 == 26 {
+                std::sync::Arc::new(move |_, _| Box::pin(std::future::ready(failed.clone())))
+            } else {
+                handler
+            }
+        });
+    }
+    assert_eq!(counted(&open.cluster.run("combine").await, "reused"), 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_segment_that_does_not_get_its_order_holds_up_no_other() {
     let mut open = Open::wide().await;
     let (spec, cluster, began) = (open.spec(), &open.cluster, Instant::now());
