@@ -32,26 +32,32 @@ These are single runs of `xorcast-sim main-job --spools`. The changes were added
 
 - **Fleet:** `--files 15 --meters 4000 --file-gap 3 --faults 12`. Its files are small, and its output has the real size.
 - **Ten:** `--segments 10 --files 15 --meters 2000 --file-gap 3 --faults 3% --field-links`.
+- **Wide:** `--segments 32 --files 15 --meters 600 --file-gap 2 --faults 3% --threads 4`.
 - **Full files:** `--files 4 --faults 12`.
 
 | Change | Measure | Before | After |
 |---|---|---|---|
 | Writers make a first output once it would take the leader's segment 60 ms, and from four cells on | The output's phase: fleet; ten | 0.70; 1.32 s | 0.49; 0.68 s |
 | | The leader's bytes for orders: fleet; ten | 258; 652 kB | 10; 33 kB |
-| A notice of a commit waits for the next append, and holds none up | From the last part to the commit: ten. The parts are not confirmed again either | 0.15 s | 0.13 s |
-| | Appends after the close: ten | 2,173 | 1,492 |
+| A notice of a commit waits for the next append, and holds none up | Appends after the close: ten. The run also became 1 s shorter | 2,173 | 1,492 |
+| | Appends after the close: full files, in runs of equal length | 1,917 | 1,636 |
 | Receipts wait for company, and a segment's last listing for nothing | Batches: full files; ten | 19; 34 | 13; 24 |
 | | The pin: full files; ten | 1.20; 1.02 s | 1.15; 0.87 s |
 | Keepers are not asked again within 300 ms of their first answer | Those questions: full files | 122 kB | under 7 kB |
 | A third more boxes are asked for a small output, and its relay is pinged at once | The output's phase: fleet; ten | 0.49; 0.66 s | 0.28; 0.72 s |
 | The output comes in slices | From hearing to the last byte: fleet; ten | 0.15; 0.96 s | 0.09; 0.61 s |
 | A listing has what differs in front | Its bytes in a batch of 12, by its test | over 130 | under 105 |
+| | The leader's bytes for a window's listings and receipts: wide | 1.80 MB | 1.48 MB |
+| A writer asks a second holder once the first straggles | From asking the writers until half the lines are printed: wide | 0.70 s | 0.13 s |
+| | The output's phase: wide. One writer was replaced in both | 1.04 s | 0.75 s |
 
-Together, the fleet's result came after 1.16 s for 1.61, and ten's last byte after 3.32 s for 4.74.
+Without the last two changes, the fleet's result came after 1.16 s for 1.61, and ten's last byte after 3.32 s for 4.74. The cells' rounds also changed between the two wide runs.
+Real boxes gave the right answers in two windows of `bench --preset fleet`, with four writers, but on a machine too busy to time them.
 
 These were not timed:
 
 - A new leader asked every box which results it holds: 611 kB on 80 x 25. It now asks each segment for digests. A commit goes to its holders by segment too.
+- A part whose put began under a second ago is not confirmed again, since a confirmation accepts answers as old. That was 300 ms, and only for the leader's own puts.
 - A holder of results is sent the writers' stage beforehand, which saves it a trip.
 - A push makes two reads in a row for three, and is urgent at the close, as a spooled file is. A waiting client begins to watch two trips sooner.
 - No file waits for a box's survey of the clocks.
