@@ -84,8 +84,8 @@ impl<'a> History<'a> {
         let since_backfill = ended.clone().take_while(|job| self.backfilled_at.is_some_and(|at| job.pin.position > at));
         let backfill = since_backfill.last().map(|job| job.pin.position);
         ended.find(|job| {
-            let is_own =
-                job.sql == query.sql && job.pin.versions == query.lookups && Some(job.pin.position) != backfill;
+            let has_lookups = query.lookups.iter().all(|(table, version)| job.pin.versions.get(table) == Some(version));
+            let is_own = job.sql == query.sql && has_lookups && Some(job.pin.position) != backfill;
             job.output().is_some() || is_own || self.result().is_none()
         })
     }

@@ -1,5 +1,7 @@
 //! Nothing is final or current until an operator has confirmed its tables.
 
+use xorcast_model::JobError;
+
 use super::*;
 
 fn submitting(id: &str, table: &str, index: i64, provisional: bool) -> Command {
@@ -150,4 +152,15 @@ fn a_word_from_before_a_recovery_confirms_nothing() {
     let seen = joining().0.position();
     let all = Command::Restore(RestoreStep::Confirm(Confirmation::All, Stamp::default()));
     assert_eq!(recovered(joining()).0.apply(all.as_of(seen)), Err(Refusal::Overtaken));
+}
+
+#[test]
+fn a_query_that_fails_is_not_run_again_and_again_after_a_result_with_a_doubted_lookup() {
+    let mut log = recovered(joining());
+    log.deliver(2);
+    log.confirm(Confirmation::All);
+    let (job, error) = (log.start(NOW_UNIX_MS).unwrap(), JobError::Query("it overflows".into()));
+    let attempt = log.0.job(&job).unwrap().attempt;
+    log.apply(Command::Fail { job, attempt, error, unix_ms: NOW_UNIX_MS });
+    assert_eq!(log.start(NOW_UNIX_MS), None);
 }
