@@ -8,11 +8,13 @@ mod cohort;
 mod config;
 mod driver;
 mod emulator;
+mod hedges;
 mod inbox;
 mod kin;
 mod lateness;
 mod link;
 mod naps;
+mod overdue;
 mod own_stalls;
 mod own_thread;
 mod protocol;
@@ -30,6 +32,7 @@ pub use emulator::{EmulatorControl, run_emulator};
 pub use kin::Kind;
 pub use lateness::Lateness;
 pub use link::Link;
+pub use overdue::Overdue;
 pub use stragglers::Watches;
 pub use types::{
     Airtime, CallError, Class, Counters, Health, Incarnation, MESSAGE_BYTES_MAX, NarrowPath, SPRAY_BYTES_MAX,

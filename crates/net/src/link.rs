@@ -80,6 +80,7 @@ impl Link {
         let link = Self(Arc::new(Owner { strangers, shared, addresses, paces: Mutex::default() }), None);
         stragglers::serve(&link);
         crate::relay::serve(&link);
+        crate::overdue::serve(&link);
         link
     }
 

@@ -69,6 +69,7 @@ pub(crate) struct Paces {
     straggled_at: BTreeMap<NodeId, Instant>,
     watches: BTreeMap<NodeId, WeakShared<BoxFuture<'static, ()>>>,
     pub records: Records,
+    pub hedges: crate::hedges::Hedges,
     naps: Naps,
 }
 

@@ -10,11 +10,8 @@ use xorcast_model::NodeId;
 const ATTEMPTS_MAX: usize = 4;
 /// An attempt is judged against its cell's once this many in four of them have ended.
 const ENDED_QUARTERS_MIN: usize = 3;
-/// Stand-ins for boxes that are up add to a load that may be why those are late. So there is one for this many pieces of
-/// work, and one more for each that is done.
-const WORKS_PER_HEDGE: usize = 4;
-/// So few are always allowed, and are never taken for overload.
-const HEDGES_MIN: usize = 2;
+/// So few late owners are never taken for overload.
+const LATE_OWNERS_MIN: usize = 2;
 
 pub struct Assignment {
     pub owner: NodeId,
@@ -53,7 +50,6 @@ pub struct Attempts {
     has_stand_ins: bool,
     tolerance: Tolerance,
     stragglers: BTreeSet<NodeId>,
-    hedges: usize,
 }
 
 impl Attempts {
@@ -64,7 +60,6 @@ impl Attempts {
             has_stand_ins,
             tolerance,
             stragglers: BTreeSet::new(),
-            hedges: 0,
         }
     }
 
@@ -81,11 +76,13 @@ impl Attempts {
     }
 
     /// The attempts to begin now: one for each piece of work on which none is counted any more, as far as the budget allows.
+    /// `may_hedge` is [`xorcast_net::Link::may_hedge`].
     pub fn begin(
         &mut self,
         now: Duration,
         is_up: impl Fn(NodeId) -> bool,
         keeps_pace: impl Fn(NodeId) -> bool,
+        may_hedge: impl Fn(NodeId) -> bool,
     ) -> Vec<Attempt> {
         let is_unattended =
             |progress: &Progress| matches!(progress, Progress::Open { running, .. } if running.iter().all(|it| !it.2));
@@ -94,26 +91,26 @@ impl Attempts {
             return Vec::new();
         }
         let is_prompt = |node| !self.stragglers.contains(&node) && keeps_pace(node);
-        let (mut loads, mut begun, hedges_max) = (self.loads(), Vec::new(), self.hedges_max(&is_up, is_prompt));
+        let (mut loads, mut begun, are_most_late) = (self.loads(), Vec::new(), self.are_most_late(&is_up, is_prompt));
         for work in unattended {
             let (assigned, progress) = &mut self.works[work];
             let Progress::Open { running, tried } = progress else { continue };
             let is_free = |node: &NodeId| is_up(*node) && !tried.contains(node);
             let owner = Some(assigned.owner).filter(is_free);
-            let is_hedge = owner.is_some() || running.iter().any(|it| is_up(it.0));
+            let late = owner.or_else(|| running.iter().rev().map(|it| it.0).find(|&it| is_up(it)));
             let may_stand_in = self.has_stand_ins
                 && tried.iter().filter(|&&node| is_up(node)).count() < ATTEMPTS_MAX
-                && (!is_hedge || self.hedges < hedges_max);
+                && !(late.is_some() && are_most_late);
             let stand_ins = assigned.neighbours.iter().copied().filter(|it| may_stand_in && is_free(it));
             let idlest = || {
-                let fit = stand_ins.filter(|&node| !is_hedge || is_prompt(node));
-                fit.min_by_key(|&node| (!is_prompt(node), loads.get(&node).copied().unwrap_or(0)))
+                let fit = stand_ins.filter(|&node| late.is_none() || is_prompt(node));
+                let idlest = fit.min_by_key(|&node| (!is_prompt(node), loads.get(&node).copied().unwrap_or(0)));
+                idlest.filter(|_| late.is_none_or(&may_hedge))
             };
             match owner.filter(|&node| is_prompt(node)).or_else(idlest).or(owner) {
                 Some(node) => {
                     if node != assigned.owner {
                         *loads.entry(node).or_default() += assigned.bytes + 1;
-                        self.hedges += usize::from(is_hedge);
                     }
                     running.push((node, now, is_prompt(node)));
                     tried.push(node);
@@ -127,13 +124,11 @@ impl Attempts {
         begun
     }
 
-    /// None while most owners are late: the cause is then one that a stand-in would share.
-    fn hedges_max(&self, is_up: impl Fn(NodeId) -> bool, is_prompt: impl Fn(NodeId) -> bool) -> usize {
-        let done = self.works.iter().filter(|(_, progress)| matches!(progress, Progress::Done(_))).count();
+    /// The cause is then one that a stand-in would share.
+    fn are_most_late(&self, is_up: impl Fn(NodeId) -> bool, is_prompt: impl Fn(NodeId) -> bool) -> bool {
         let open = self.works.iter().filter(|(_, progress)| matches!(progress, Progress::Open { .. }));
         let late = open.filter(|(assigned, _)| is_up(assigned.owner) && !is_prompt(assigned.owner)).count();
-        let all = self.works.len();
-        if late > HEDGES_MIN.max(all / 2) { 0 } else { HEDGES_MIN.max(all / WORKS_PER_HEDGE) + done }
+        late > LATE_OWNERS_MIN.max(self.works.len() / 2)
     }
 
     /// False if the work is no longer waited for.
@@ -216,7 +211,7 @@ mod tests {
     fn four_shares(has_stand_ins: bool) -> (Attempts, Vec<Attempt>) {
         let assigned = |owner| Assignment { owner: NodeId(owner), neighbours: (0..4).map(NodeId).collect(), bytes: 10 };
         let mut attempts = Attempts::new((0..4).map(assigned).collect(), has_stand_ins, TOLERANCE);
-        let begun = attempts.begin(ms(0), |_| true, |_| true);
+        let begun = attempts.begin(ms(0), |_| true, |_| true, |_| true);
         (attempts, begun)
     }
 
@@ -226,7 +221,7 @@ mod tests {
         assert!(begun[..3].iter().all(|&attempt| attempts.succeed(attempt, ms(100))));
         assert_eq!((attempts.late(ms(200)), attempts.late(ms(201))), (vec![], vec![NodeId(3)]));
         attempts.hedge(NodeId(3));
-        let hedge = attempts.begin(ms(201), |_| true, |node| node != NodeId(0));
+        let hedge = attempts.begin(ms(201), |_| true, |node| node != NodeId(0), |_| true);
         assert_eq!(hedge, [Attempt { work: 3, node: NodeId(1) }]);
         assert!(attempts.succeed(begun[3], ms(210)) && !attempts.succeed(hedge[0], ms(300)) && attempts.is_over());
     }
@@ -235,33 +230,37 @@ mod tests {
     fn without_stand_ins_a_failed_share_is_given_up() {
         let (mut attempts, begun) = four_shares(false);
         attempts.fail(begun[0]);
-        assert!(attempts.begin(ms(1), |_| true, |_| true).is_empty() && !attempts.is_open(0) && attempts.is_open(1));
+        assert!(
+            attempts.begin(ms(1), |_| true, |_| true, |_| true).is_empty()
+                && !attempts.is_open(0)
+                && attempts.is_open(1)
+        );
     }
 
     fn whole_cell() -> Attempts {
         let assigned =
             |owner| Assignment { owner: NodeId(owner), neighbours: (0..24).map(NodeId).collect(), bytes: 10 };
         let mut attempts = Attempts::new((0..24).map(assigned).collect(), true, TOLERANCE);
-        assert_eq!(attempts.begin(ms(0), |_| true, |_| true).len(), 24);
+        assert_eq!(attempts.begin(ms(0), |_| true, |_| true, |_| true).len(), 24);
         attempts
     }
 
     #[test]
-    fn late_owners_get_stand_ins_within_a_budget_that_grows_as_work_is_done() {
+    fn late_owners_get_stand_ins_only_within_the_budget() {
         let mut attempts = whole_cell();
         (0..12).for_each(|node| attempts.hedge(NodeId(node)));
-        assert_eq!(attempts.begin(ms(1), |_| true, |_| true).len(), 6);
-        assert!(attempts.succeed(Attempt { work: 20, node: NodeId(20) }, ms(2)));
-        assert_eq!(attempts.begin(ms(3), |_| true, |_| true).len(), 1);
+        assert_eq!(attempts.begin(ms(1), |_| true, |_| true, |late| late.0 < 6).len(), 6);
+        assert_eq!(attempts.begin(ms(2), |_| true, |_| true, |late| late.0 < 7).len(), 1);
+        assert_eq!(attempts.begin(ms(3), |node| node != NodeId(11), |_| true, |_| false).len(), 1, "one is down");
     }
 
     #[test]
     fn when_most_owners_are_late_only_those_that_are_down_get_a_stand_in() {
         let mut attempts = whole_cell();
         (0..24).for_each(|node| attempts.hedge(NodeId(node)));
-        assert_eq!(attempts.begin(ms(1), |_| true, |_| false), []);
-        let begun = attempts.begin(ms(2), |node| node != NodeId(5), |_| false);
+        assert_eq!(attempts.begin(ms(1), |_| true, |_| false, |_| true), []);
+        let begun = attempts.begin(ms(2), |node| node != NodeId(5), |_| false, |_| true);
         assert_eq!(Vec::from_iter(begun.iter().map(|it| it.work)), [5]);
-        assert_eq!(attempts.begin(ms(3), |node| node != NodeId(5), |_| false), []);
+        assert_eq!(attempts.begin(ms(3), |node| node != NodeId(5), |_| false, |_| true), []);
     }
 }

@@ -62,7 +62,8 @@ impl<'a> Race<'a> {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let keeps_pace = |node| !pings || link.keeps_pace(node);
-            for attempt @ Attempt { work, node } in attempts.begin(began.elapsed(), |it| link.is_up(it), keeps_pace) {
+            let begun = attempts.begin(began.elapsed(), |it| link.is_up(it), keeps_pace, |it| link.may_hedge(it));
+            for attempt @ Attempt { work, node } in begun {
                 if node != owners[work] {
                     finish.mishaps.push(Mishap::StandIn { owner: owners[work], node });
                 }

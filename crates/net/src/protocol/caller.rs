@@ -163,7 +163,7 @@ impl Caller {
     /// Notes that a callee has the whole request. Returns whether we knew, or `None` if we await nothing from it.
     pub fn note_delivered(&mut self, id: CallId, from: NodeId, context: &mut Context) -> Option<bool> {
         let delivered = self.calls.get_mut(&id)?.callees.get_mut(&from)?;
-        context.sending.mark_delivered(MessageId::request(id), from, &context.courier.clock);
+        context.sending.mark_delivered(MessageId::request(id), from, &context.courier);
         Some(std::mem::replace(delivered, true))
     }
 

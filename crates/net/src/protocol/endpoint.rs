@@ -125,6 +125,14 @@ impl Endpoint {
         self.context.health.lossy()
     }
 
+    pub fn overdue(&mut self) -> Vec<(NodeId, crate::Overdue)> {
+        self.context.sending.delays.overdue(self.context.courier.now())
+    }
+
+    pub fn round_trip(&self, segment: xorcast_model::SegmentId) -> Option<Duration> {
+        self.context.sending.delays.round_trip(segment)
+    }
+
     pub fn paths(&self) -> &Paths {
         &self.context.courier.paths
     }

@@ -6,7 +6,7 @@
 //! - `calendar`, `urgent`, `reserve`, `stretch`, `schedule`, `bulk`: when this box may send, and what it sends first
 //! - `outgoing`, `incoming`, `parity`, `stall`, `sending`, `receiving`: reliable messages to one box or many
 //! - `caller`, `callee`, `sprays`: calls and sprays
-//! - `health`, `monitor`, `summaries`, `findings`, `gossip`, `loss`: who is up, and who loses packets
+//! - `health`, `monitor`, `summaries`, `findings`, `gossip`, `loss`, `overdue`: who is up, who loses packets, and who is waited for
 //! - `limit`, `trial`: switches that limit multicast
 //! - `endpoint`: all of it, for one box
 
@@ -29,6 +29,7 @@ mod limit;
 mod loss;
 mod monitor;
 mod outgoing;
+mod overdue;
 mod parity;
 mod paths;
 mod pieces;
@@ -55,6 +56,7 @@ pub use context::Event;
 pub use courier::{Datagram, Identity};
 pub use endpoint::Endpoint;
 pub use header::{AUDIENCE_OFFSET, Audience, DATAGRAM_BYTES_MAX, FRAMING_BYTES, Header, IP_AND_UDP_BYTES};
+pub use overdue::ROUND_TRIP_MAX;
 pub use sprays::Spray;
 pub use topology::Topology;
 pub use wiretap::{Subject, Wiretap};

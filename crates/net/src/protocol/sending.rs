@@ -7,7 +7,7 @@ use std::time::Duration;
 use xorcast_model::NodeId;
 
 use super::bulk::BulkLane;
-use super::clock::{Clock, Time};
+use super::clock::Time;
 use super::courier::Courier;
 use super::frame::{FRAGMENT_BYTES, FULL_FRAME_BYTES, Frame, MessageId, Status, fragments_in, urgency_of};
 use super::header::Audience;
@@ -15,6 +15,7 @@ use super::health::Watch;
 use super::incoming::opening_limit;
 use super::loss::LOSSY_TRIES;
 use super::outgoing::{Message, Outgoing, Target};
+use super::overdue::Delays;
 use super::pieces::PIECE_BYTES_MAX;
 use super::ration::Ration;
 use super::receiving::SHORT_MESSAGE_BYTES_MAX;
@@ -173,6 +174,7 @@ pub struct Sending {
     far_bulk_wait: Duration,
     /// Since this was last cleared, some receiver has lacked most of a stretch of multicast.
     pub has_lost_much_multicast: bool,
+    pub delays: Delays,
 }
 
 impl Sending {
@@ -265,7 +267,13 @@ impl Sending {
     }
 
     /// The request has reached this box. From now on we only keep an eye on it.
-    pub fn mark_delivered(&mut self, id: MessageId, node: NodeId, clock: &Clock) {
+    pub fn mark_delivered(&mut self, id: MessageId, node: NodeId, courier: &Courier) {
+        let clock = &courier.clock;
+        if let Some(started_at) = self.find(id, node).and_then(|(_, it)| it.started_at.filter(|_| it.remote))
+            && let Some(segment) = courier.topology.grid.segment_of(node)
+        {
+            self.delays.note_answer(segment, clock.real - started_at, clock.real);
+        }
         if let Some((key, transfer)) = self.find(id, node) {
             let poll_at = clock.awake + KEEPALIVE_INTERVAL;
             let before =
@@ -346,6 +354,9 @@ impl Sending {
             _ => KEEPALIVE_INTERVAL,
         };
         transfer.legs.entry(from).and_modify(|leg| (leg.poll_at, leg.unanswered) = (now + wait, None));
+        if let Some(started_at) = transfer.started_at.filter(|_| transfer.urgency != Urgency::Background) {
+            self.delays.note_unfinished(from, courier.clock.real - started_at, courier);
+        }
         self.has_lost_much_multicast |= is_loss_heavy;
         self.settle(key);
         true
@@ -443,6 +454,9 @@ impl Sending {
                     Some((polled_at, count)) if courier.heard_at(node).is_none_or(|at| at <= polled_at) => count,
                     _ => 0,
                 };
+                if !down {
+                    self.delays.note_silence(node, UNANSWERED_POLL_INTERVAL * unanswered, courier);
+                }
                 let tries = if health.is_lossy(node) || health.is_lossy(courier.me) { LOSSY_TRIES } else { 1 };
                 let is_silent = unanswered >= tries * if down { PROBES_MAX } else { UNANSWERED_POLLS_MAX };
                 leg.unanswered = Some((now, unanswered + 1));

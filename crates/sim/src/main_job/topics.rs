@@ -64,6 +64,7 @@ impl fmt::Display for Topic {
 fn name(service: u8, kind: u8) -> &'static str {
     match (service, kind) {
         (8, _) => "pings",
+        (10, _) => "what is overdue",
         (LOG, 0 | 3 | 15 | 33 | 34) => "log: entries",
         (LOG, 1 | 2 | 13 | 14) => "log: votes",
         (LOG, 6) => "log: reports",
@@ -100,7 +101,6 @@ fn name(service: u8, kind: u8) -> &'static str {
         (20 | 113 | 114 | 116 | 117, _) => "job: bundles",
         (43..=63 | 110..=119, _) => "job",
         (65, _) => "time",
-        (67 | 68, _) => "soundings",
         (82 | 87, _) => "results",
         (100..=107 | 109, _) => "live",
         _ => "",
