@@ -9,12 +9,13 @@ use std::path::PathBuf;
 use futures::channel::mpsc;
 use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use tokio::sync::SemaphorePermit;
+use tokio::sync::{SemaphorePermit, watch};
 use xorcast_catalog::input::Word;
 use xorcast_catalog::{Delivered, Delivery, File, Position, Refusal, Route, Source};
 use xorcast_model::engine::{EngineError, FileNotes, TableInfo, Timed};
 use xorcast_model::writes::too_many_bad_rows;
 use xorcast_model::{Blob, Digest, IntakeRules, Moment, Object, Window};
+use xorcast_net::Urgency;
 
 use crate::history::{self, Lane};
 use crate::{Digests, Filled, Ingester, PUTS_AT_ONCE_MAX, Packer, Result, late_rows, plausible_windows};
@@ -270,12 +271,18 @@ impl TimedFile<'_> {
             }
         };
         let is_urgent = |window: Window| window.is_closing(self.now_unix_s * 1000, self.table.window_s);
-        let objects = filled
-            .map(|filled| self.ingester.put(self.table, filled, is_urgent))
-            .buffered(PUTS_AT_ONCE_MAX)
-            .try_concat();
+        // A live file's late rows are listed with the rest, so they are as urgent.
+        let (note_newest, newest) = watch::channel(Window::EARLIEST);
+        let put = |filled| {
+            let urgency = match lane {
+                Lane::Live => history::urgency(*newest.borrow(), self.now_unix_s * 1000, self.table.window_s),
+                Lane::History => Urgency::Background,
+            };
+            urgency.scope(self.ingester.put(self.table, filled, is_urgent))
+        };
+        let objects = filled.map(put).buffered(PUTS_AT_ONCE_MAX).try_concat();
         let read = async {
-            let pass = self.read(lane, wanted, sender).await;
+            let pass = self.read(lane, wanted, sender, note_newest).await;
             let result = OptionFuture::from((!pass.tally.is_history).then_some(meanwhile)).await;
             Ok((pass, result))
         };
@@ -284,7 +291,13 @@ impl TimedFile<'_> {
         Ok((Pass { objects, ..pass }, result))
     }
 
-    async fn read(&self, lane: Lane, wanted: RangeInclusive<Window>, sender: mpsc::UnboundedSender<Filled>) -> Pass {
+    async fn read(
+        &self,
+        lane: Lane,
+        wanted: RangeInclusive<Window>,
+        sender: mpsc::UnboundedSender<Filled>,
+        newest: watch::Sender<Window>,
+    ) -> Pass {
         let (engine, definition) = (self.ingester.engine.clone(), self.ingester.definition_for(self.table));
         let (scratch, path, name) = (self.ingester.scratch.for_job(), self.path.clone(), self.name.clone());
         let (plausible, rules) = (self.plausible(), self.table.intake);
@@ -299,6 +312,7 @@ impl TimedFile<'_> {
                 match piece {
                     Timed::Rows(window, rows) => {
                         *tally.rows.entry(window).or_default() += rows;
+                        newest.send_modify(|it| *it = window.max(*it));
                         tally.is_history = lane == Lane::Live && gauge.is_history(window, rows, tally.rows.len());
                     }
                     Timed::Chunk(window, chunk) => {

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use xorcast_model::Window;
+use xorcast_net::Urgency;
 
 /// A file with rows of more windows is history, since each window costs a round of fsyncs. A live file may well have late rows of all the past day.
 const LIVE_WINDOWS_MAX: usize = 256;
@@ -14,11 +15,20 @@ const LIVE_WINDOWS_MAX: usize = 256;
 const LIVE_OLD_ROWS_MAX: u64 = 5_000_000;
 /// Fewer than the reader holds open at once, so that a window's rows make few chunks.
 const WINDOWS_PER_PASS: usize = 900;
+/// After its window's close: the default deadline.
+const AWAITED_MS_MAX: i64 = 60_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
     Live,
     History,
+}
+
+/// A file whose newest rows are of this window is part of a backlog once no first result waits for it.
+pub fn urgency(newest: Window, now_unix_ms: i64, window_s: u32) -> Urgency {
+    let awaited_ms = AWAITED_MS_MAX.min(i64::from(window_s) * 1000);
+    let is_live = now_unix_ms < newest.close_unix_ms(window_s).saturating_add(awaited_ms);
+    if is_live { Urgency::Due } else { Urgency::Background }
 }
 
 /// Watches a file's rows go by.

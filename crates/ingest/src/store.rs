@@ -12,8 +12,10 @@ use tokio::time::{Instant, sleep};
 use xorcast_catalog::input::{Command, File, Spills};
 use xorcast_model::engine::{FileRead, TableInfo};
 use xorcast_model::{Blob, Digest, Object, SegmentId, Window};
+use xorcast_net::Urgency;
 use xorcast_vault::{Freshness, VaultError};
 
+use crate::history::urgency;
 use crate::{Digests, Error, Filled, Ingester, Packer, Result, topic};
 
 pub const PUTS_AT_ONCE_MAX: usize = 4;
@@ -75,7 +77,9 @@ impl Ingester {
         });
         let now_unix_ms = self.host.unix_ms();
         let is_urgent = |window: Window| !table.is_lookup && window.is_closing(now_unix_ms, table.window_s);
-        let objects = filled.map(|filled| self.put(table, filled, is_urgent)).buffered(PUTS_AT_ONCE_MAX).try_concat();
+        let urgency = if table.is_lookup { Urgency::Due } else { urgency(window, now_unix_ms, table.window_s) };
+        let puts = filled.map(|filled| urgency.scope(self.put(table, filled, is_urgent)));
+        let objects = puts.buffered(PUTS_AT_ONCE_MAX).try_concat();
         // The hashing comes after the parsing, so that it hides behind the broadcast.
         let read = async { Ok((parse.await?, self.digests_of(&delivery).await?)) };
         let (((FileRead { rows, bad_rows, unpacked, row_digest }, spills), digests), objects) =

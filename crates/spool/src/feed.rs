@@ -205,7 +205,7 @@ impl Feed {
         let now = Instant::now();
         // Without the log, each try would only broadcast a file again.
         while !self.ingester.live.is_adrift()
-            && let Some((entry, kind)) = self.queue.pop()
+            && let Some((entry, kind)) = self.queue.pop(self.ingester.host.own_unix_ms())
         {
             let path = entry.claimed_path();
             let has_just_failed = self.failed.get(&path).is_some_and(|it| now < it.last_at + RETRY_DELAY_MIN);

@@ -18,6 +18,8 @@ pub(crate) enum Kind {
 
 const PLACES: [(Kind, usize); 3] =
     [(Kind::Receipt, 16), (Kind::File(Lane::Live), FILES_AT_ONCE_MAX), (Kind::File(Lane::History), 1)];
+/// A file that has waited for so long is part of a backlog. That leaves a place free for the next live file.
+const LIVE_FOR_NS: i128 = 60_000_000_000;
 
 /// A file is known by the path that it has once claimed.
 #[derive(Default)]
@@ -54,11 +56,16 @@ impl Queue {
     }
 
     /// The next entry of a kind that is under its limit. It is not given again before the next scan.
-    pub fn pop(&mut self) -> Option<(Entry, Kind)> {
+    pub fn pop(&mut self, own_unix_ms: i64) -> Option<(Entry, Kind)> {
         PLACES.into_iter().find_map(|(kind, places)| {
-            let has_place = self.running.values().filter(|&&it| it == kind).count() < places;
-            let waiting = self.waiting.get_mut(&kind).filter(|_| has_place)?;
-            let entry = std::iter::from_fn(|| waiting.pop()).find(|it| !self.running.contains_key(&it.claimed_path()));
+            let running = self.running.values().filter(|&&it| it == kind).count();
+            let has_place = |entry: &mut Entry| {
+                let is_old = i128::from(own_unix_ms) * 1_000_000 - entry.status.modified_ns >= LIVE_FOR_NS;
+                running + usize::from(is_old && kind == Kind::File(Lane::Live)) < places
+            };
+            let waiting = self.waiting.get_mut(&kind)?;
+            let mut with_place = std::iter::from_fn(|| waiting.pop_if(has_place));
+            let entry = with_place.find(|it| !self.running.contains_key(&it.claimed_path()));
             Some((entry?, kind))
         })
     }

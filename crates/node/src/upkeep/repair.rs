@@ -9,6 +9,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 use xorcast_catalog::{Command, Leadership, Owner, Sealing, input};
 use xorcast_model::{Object, SegmentId};
+use xorcast_net::Urgency;
 
 use super::queue::{Queue, Task};
 use crate::{Node, Result};
@@ -30,7 +31,7 @@ pub(super) async fn run(node: &Node, lead: &Leadership, repairs: &Repairs) {
         let next = repairs.queue.lock().take(busy_since.map(|since| now - since), now);
         let due = match next {
             Ok(task) => {
-                running.push(async move { (restore(node, lead, &task).await, task) });
+                running.push(async move { (Urgency::Background.scope(restore(node, lead, &task)).await, task) });
                 continue;
             }
             Err(due) => due.into_iter().fold(now + JOB_POLL_INTERVAL, Instant::min),
