@@ -8,6 +8,6 @@
 
 **Fix.** Every box keeps its least round trip to each segment. Only the time beyond that counts, and the waits grow with it.
 
-**Test.** `crates/schedule/src/reach/sounding/tests.rs`: `far_segments_are_not_poor_until_their_route_is`.
+**Test.** The soundings have since [gone](../cut-off.md). `crates/schedule/src/cutoff/poor/tests.rs`: `far_segments_are_not_poor_until_their_route_is`.
 
 **Cost.** Two pings a box every 10 s, while there is a schedule.

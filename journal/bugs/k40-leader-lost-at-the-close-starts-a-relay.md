@@ -8,6 +8,6 @@
 
 **Fix.** A route must be slow in two of three soundings. See [poor segments](../poor-segments.md). The grid of 2,000 boxes was not run again.
 
-**Test.** `crates/schedule/src/reach/routes.rs`: `it_takes_two_soundings_to_blame_a_segment_and_two_to_clear_it`.
+**Test.** The soundings have since [gone](../cut-off.md). `crates/schedule/src/cutoff/poor/tests.rs`: `a_busy_segment_is_poor_only_at_the_cut_off_and_only_if_most_are_not`.
 
 **Cost.** A leader behind a lossy uplink may stay a second longer.

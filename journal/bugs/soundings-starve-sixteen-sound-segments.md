@@ -8,6 +8,6 @@
 
 **Fix.** A sample has no least size, and goes to two boxes at most. Three empty echoes beside it show loss. See [poor segments](../poor-segments.md).
 
-**Test.** `crates/schedule/src/reach/sounding/tests.rs`: `a_sounding_of_sixteen_thin_segments_leaves_them_their_air`.
+**Test.** The soundings have since [gone](../cut-off.md). `crates/schedule/src/cutoff/poor/tests.rs`: `a_question_to_many_thin_segments_takes_little_air`.
 
 **Cost.** None seen.

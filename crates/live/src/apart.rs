@@ -1,12 +1,14 @@
 //! The leader's figures lack the files of a segment that it finds badly joined to the others. It tells that segment, which is
-//! then *set apart*: an island by itself, though it may still hear of the log.
+//! then *set apart*: an island by itself, though it may still hear of the log. An island's coordinator tells all its boxes
+//! to *pass over* such a segment, so that they agree on who coordinates whom.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::StreamExt;
 use minicbor::{Decode, Encode};
-use tokio::time::{sleep, timeout};
-use xorcast_model::SegmentId;
+use tokio::time::{Instant, sleep, timeout};
+use xorcast_model::{NodeId, SegmentId, cbor};
 use xorcast_net::Service;
 
 use crate::Live;
@@ -27,7 +29,18 @@ impl Request for SetApart {
     type Reply = ();
 }
 
+#[derive(Encode, Decode)]
+struct PassOver(#[n(0)] BTreeSet<SegmentId>);
+
+impl Request for PassOver {
+    const SERVICE: Service = Service(110);
+    type Reply = ();
+}
+
 pub(crate) fn serve(live: &Live) {
+    live.serve(async |live: Live, PassOver(segments)| {
+        live.passed_over.send_modify(|it| it.extend(segments.into_iter().map(|segment| (segment, Instant::now()))));
+    });
     live.serve(async |live: Live, SetApart { is_for_segment }| {
         live.is_set_apart.send_replace(true);
         if is_for_segment {
@@ -37,17 +50,36 @@ pub(crate) fn serve(live: &Live) {
 }
 
 impl Live {
-    /// The leader's side. Never returns.
-    pub async fn set_apart<S: IntoIterator<Item = SegmentId>>(&self, poor_segments: impl Fn() -> S) {
+    /// The coordinator's side. Never returns.
+    pub async fn set_apart(&self, poor_segments: impl Fn() -> BTreeSet<SegmentId>) {
         for turn in 0.. {
-            let (grid, pause) = (self.link.grid(), sleep(TELLING_INTERVAL));
-            let in_turn = |segment| grid.nodes_on(segment).nth(turn % grid.nodes_on(segment).count().max(1));
-            let boxes = Vec::from_iter(poor_segments().into_iter().filter_map(in_turn));
-            if !boxes.is_empty() {
+            let (grid, pause, poor) = (self.link.grid(), sleep(TELLING_INTERVAL), poor_segments());
+            let in_turn = |&segment: &_| grid.nodes_on(segment).nth(turn % grid.nodes_on(segment).count().max(1));
+            let boxes = Vec::from_iter(poor.iter().filter_map(in_turn));
+            // An island must not set apart a segment that has the log.
+            if self.is_adrift() && !poor.is_empty() {
+                let (all, request) = (grid.nodes().filter(|&it| self.link.is_up(it)), cbor::encode(&PassOver(poor)));
+                let told =
+                    self.link.multicall_by_segment(&Vec::from_iter(all), PassOver::SERVICE, PassOver::CLASS, request);
+                _ = timeout(TELLING_INTERVAL, told.count()).await;
+            } else if !boxes.is_empty() {
                 self.ask_all(&boxes, &SetApart { is_for_segment: true }, TELLING_INTERVAL).count().await;
             }
             pause.await;
+            let lasts = APART_FOR.mul_f64(self.link.slowness());
+            self.passed_over.send_if_modified(|it| it.extract_if(.., |_, at| at.elapsed() >= lasts).count() > 0);
         }
+    }
+
+    /// A leader never leaves its own segment out, whatever the last one said of it.
+    pub fn is_apart(&self) -> bool {
+        (*self.is_set_apart.borrow() && !self.catalog.leader().borrow().is_some_and(|it| self.is_near(it)))
+            || self.is_passed_over(self.link.id())
+    }
+
+    pub(crate) fn is_passed_over(&self, node: NodeId) -> bool {
+        let passed_over = self.passed_over.borrow();
+        self.is_adrift() && self.link.grid().segment_of(node).is_some_and(|it| passed_over.contains_key(&it))
     }
 
     /// Never returns.

@@ -32,6 +32,7 @@ mod restored;
 mod selection;
 mod shares;
 
+use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
@@ -81,6 +82,8 @@ pub struct Shared {
     parts: Parts,
     adrift_since: watch::Sender<Option<Instant>>,
     is_set_apart: watch::Sender<bool>,
+    /// With the time of the last word on each.
+    passed_over: watch::Sender<BTreeMap<SegmentId, Instant>>,
     /// It has a leader, but too few boxes in reach to store a file, so the log gets none.
     is_stranded: watch::Sender<bool>,
     briefing: watch::Sender<briefing::Held>,
@@ -112,12 +115,13 @@ impl Live {
     pub async fn open(parts: Parts) -> Self {
         let (held, notes) = (briefing::read(&*parts.disk).await, notes::Notes::default());
         journal::read(&*parts.disk, &notes).await;
-        let (adrift_since, is_set_apart, is_stranded, adopting, heard, desk) = Default::default();
+        let (adrift_since, is_set_apart, passed_over, is_stranded, adopting, heard, desk) = Default::default();
         let briefing = watch::Sender::new(held);
         let live = Self(Arc::new(Shared {
             parts,
             adrift_since,
             is_set_apart,
+            passed_over,
             is_stranded,
             briefing,
             adopting,
@@ -175,27 +179,27 @@ impl Live {
 
     /// Resolves once this box does, or does not, coordinate an island.
     pub async fn until_coordinates_island(&self, does: bool) {
-        self.until(|| (self.is_on_island() && self.first_box() == self.link.id()) == does).await;
+        self.until(|| self.coordinates_island() == does).await;
+    }
+
+    pub fn coordinates_island(&self) -> bool {
+        self.is_on_island() && self.first_box() == self.link.id()
     }
 
     async fn until(&self, is_so: impl Fn() -> bool) {
         let (mut adrift, mut apart) = (self.adrift_since.subscribe(), self.is_set_apart.subscribe());
         let (mut health, mut leader) = (self.link.health(), self.catalog.leader());
-        let mut stranded = self.is_stranded.subscribe();
+        let (mut stranded, mut passed_over) = (self.is_stranded.subscribe(), self.passed_over.subscribe());
         while !is_so() {
             tokio::select! { biased;
                 _ = adrift.changed() => {}
                 _ = apart.changed() => {}
                 _ = stranded.changed() => {}
+                _ = passed_over.changed() => {}
                 Ok(()) = health.changed() => {}
                 Ok(()) = leader.changed() => {}
             }
         }
-    }
-
-    /// A leader never leaves its own segment out, whatever the last one said of it.
-    fn is_apart(&self) -> bool {
-        *self.is_set_apart.borrow() && !self.catalog.leader().borrow().is_some_and(|it| self.is_near(it))
     }
 
     fn is_near(&self, node: NodeId) -> bool {
@@ -204,7 +208,7 @@ impl Live {
     }
 
     fn is_in_reach(&self, node: NodeId) -> bool {
-        self.link.is_up(node) && (!self.is_apart() || self.is_near(node))
+        self.link.is_up(node) && (self.is_near(node) || !(self.is_apart() || self.is_passed_over(node)))
     }
 
     async fn watch_leader(&self) {
@@ -269,7 +273,7 @@ impl Live {
     }
 
     /// The box that speaks for each segment in reach. The first boxes are the likeliest to be voters, so it is the last.
-    fn scribes(&self) -> std::collections::BTreeMap<SegmentId, NodeId> {
+    fn scribes(&self) -> BTreeMap<SegmentId, NodeId> {
         let grid = self.link.grid();
         let up = grid.members.iter().filter(|(node, _)| self.is_in_reach(**node));
         up.fold(Default::default(), |mut scribes, (&node, member)| {

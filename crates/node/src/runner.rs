@@ -10,8 +10,8 @@ use tokio_util::task::AbortOnDropHandle;
 use xorcast_catalog::{Job, Leadership};
 use xorcast_job::Phase;
 use xorcast_model::{Digest, wire};
-use xorcast_net::Class;
-use xorcast_schedule::{Queued, queue};
+use xorcast_net::{Class, Urgency};
+use xorcast_schedule::{Career, Queued, queue};
 
 use crate::commit::{Turn, key_of, run_job};
 use crate::services::PHASE;
@@ -35,16 +35,20 @@ struct Started {
     is_suspended: watch::Sender<bool>,
     is_waiting: watch::Receiver<bool>,
     is_background: bool,
+    has_run: Duration,
     _task: AbortOnDropHandle<()>,
 }
 
 async fn run_jobs(node: &Node, mut lead: Leadership) {
     let (mut started, mut first_seen) = (BTreeMap::<Digest, Started>::new(), BTreeMap::<Digest, Instant>::new());
     let inherited = lead.state(|state| BTreeSet::from_iter(state.running_jobs().map(key_of)));
+    let mut looked_at = Instant::now();
     loop {
         let (has_jobs, has_schedules) =
             lead.state(|state| (state.running_jobs().next().is_some(), !state.schedules().is_empty()));
         let now_unix_ms = if has_jobs && has_schedules { node.grid_unix_ms().await.ok() } else { None };
+        let passed = std::mem::replace(&mut looked_at, Instant::now()).elapsed();
+        started.values_mut().filter(|it| !*it.is_suspended.borrow()).for_each(|it| it.has_run += passed);
         lead.state(|state| {
             let running: BTreeSet<_> = state.running_jobs().map(key_of).collect();
             started.extract_if(.., |key, _| !running.contains(key)).for_each(|(key, _)| node.worker.release(key));
@@ -53,8 +57,13 @@ async fn run_jobs(node: &Node, mut lead: Leadership) {
             let is_waiting = |job: &Job| started.get(&key_of(job)).is_some_and(|it| *it.is_waiting.borrow());
             let stuck = state.running_jobs().filter(|job| is_waiting(job)).map(|job| job.id.clone()).collect();
             *node.query_lines.stuck_jobs.lock() = stuck;
-            let is_behind = |job: &Job| node.lookout.is_behind(&job.id);
-            for queued in queue(state, now_unix_ms, |job| first_seen[&key_of(job)].elapsed(), is_waiting, is_behind) {
+            let career = |job: &Job| Career {
+                age: first_seen[&key_of(job)].elapsed(),
+                has_run: started.get(&key_of(job)).map_or(Duration::ZERO, |it| it.has_run),
+                is_waiting: is_waiting(job),
+                is_behind: node.lookout.is_behind(&job.id),
+            };
+            for queued in queue(state, now_unix_ms, career) {
                 let Queued { job, place, is_pressing, is_admitted, .. } = queued;
                 let key = key_of(job);
                 // A job that has been outranked since it began must get off the first schedule's threads.
@@ -66,10 +75,10 @@ async fn run_jobs(node: &Node, mut lead: Leadership) {
                     let is_background = has_schedules && !(place == 0 && is_pressing);
                     let ahead = state.ranked_schedules().into_iter().take(if is_pressing { place } else { usize::MAX });
                     let turn = ahead.map(|it| Duration::from_secs(it.schedule.window_s.into())).min();
-                    started.insert(
-                        key,
-                        start(node.clone(), lead.clone(), job.clone(), is_background, inherited.contains(&key), turn),
-                    );
+                    let (node, is_inherited) = (node.clone(), inherited.contains(&key));
+                    let urgency = queued.urgency();
+                    let it = start(node, lead.clone(), job.clone(), is_background, urgency, is_inherited, turn);
+                    started.insert(key, it);
                 }
             }
         });
@@ -85,6 +94,7 @@ fn start(
     lead: Leadership,
     job: Job,
     is_background: bool,
+    urgency: Urgency,
     is_inherited: bool,
     length_max: Option<Duration>,
 ) -> Started {
@@ -98,9 +108,9 @@ fn start(
         if is_inherited {
             node.worker.inherit(key_of(&job), &Vec::from_iter(lead.voters())).await;
         }
-        run_job(node, lead, job, turn).await;
+        urgency.scope(run_job(node, lead, job, turn)).await;
     }));
-    Started { is_suspended, is_waiting, is_background, _task }
+    Started { is_suspended, is_waiting, is_background, has_run: Duration::ZERO, _task }
 }
 
 pub(crate) fn serve_phases(node: &Node) {

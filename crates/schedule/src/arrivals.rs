@@ -9,6 +9,7 @@ use xorcast_catalog::Schedule;
 use xorcast_model::{NodeId, Window};
 use xorcast_net::Link;
 
+use crate::backlogs::Backlogs;
 use crate::deadline::{Deadline, grace_ms};
 
 /// Files are still flowing until none has come for this many of their usual intervals, or for the next, if that is more.
@@ -57,6 +58,7 @@ impl Flow {
 pub(crate) struct Arrivals {
     /// When this box began to lead.
     pub led_since_unix_ms: Option<i64>,
+    pub backlogs: Backlogs,
     flows: BTreeMap<(String, Window), Flow>,
     /// Each ends once its box is found slow, and has the files that the box owed when it began.
     watches: BTreeMap<NodeId, (u32, AbortOnDropHandle<()>)>,

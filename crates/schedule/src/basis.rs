@@ -3,18 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{sleep, timeout};
 use xorcast_catalog::{Leadership, PinnedInput, RankedSchedule, Schedule, State};
 use xorcast_live::{Gathered, Island};
 use xorcast_model::{Digest, Moment, NodeId, Object, SegmentId, Window, wire};
 
 use crate::close::{Nearness, nearness};
+use crate::cutoff::Alarm;
 use crate::deadline::Deadline;
 use crate::rounds::LOOK_INTERVAL;
 use crate::{Scheduler, series_name};
 
 /// Until then the log may well come back, so an island has rounds only if somebody asks for their results.
 const ADRIFT_MIN: Duration = Duration::from_secs(20);
+/// Live figures wait for a round, so it cannot have the time of a job.
+const ROUND_PATIENCE: Duration = Duration::from_secs(2);
 /// No deadline ends an island's work, so this does.
 const ISLAND_WORK_MAX: Duration = Duration::from_secs(300);
 
@@ -112,7 +115,10 @@ impl Basis<'_> {
             Self::Log(lead) => (lead, schedule.clone()),
             Self::Island(island) => {
                 let gathered = island.input(schedule, window, now_unix_ms).await?;
-                return Some(Input { gathered, unfit: [].into(), as_of_unix_ms: None });
+                // It may take a moment until the poor ones are passed over.
+                let read = BTreeSet::from_iter(gathered.files.values().flatten().map(|file| file.segment));
+                let unfit = &scheduler.lookout.poor_segments() - &read;
+                return Some(Input { gathered, unfit, as_of_unix_ms: None });
             }
         };
         let gather = move |state: &xorcast_catalog::WithFiles<'_>| {
@@ -132,15 +138,16 @@ impl Basis<'_> {
         Some(Input { gathered: Gathered { input, files }, unfit, as_of_unix_ms: None })
     }
 
-    /// Whether one of these schedules is about to make its newest window's first result or is at it, or the last of them
-    /// has a job for this window.
+    /// Whether one of these schedules is about to make its newest window's first result or is at it before the deadline, or
+    /// the last of them has a job for this window.
     pub fn is_pressed(self, schedules: &[RankedSchedule], window: Window, now_unix_ms: i64) -> bool {
         let Self::Log(lead) = self else { return false };
         let is_pressed = |state: &State, it: &RankedSchedule| {
-            let closed = Moment::new(now_unix_ms, it.schedule.window_s).closed;
+            let Moment { closed, since_close_ms, .. } = Moment::new(now_unix_ms, it.schedule.window_s);
             let jobs = Vec::from_iter(state.revisions(&it.name, closed));
             let is_at_first = jobs.iter().any(|job| job.is_running()) && jobs.iter().all(|job| job.output().is_none());
-            is_at_first || nearness(state, it, now_unix_ms) == Nearness::Closing
+            (is_at_first && since_close_ms < Deadline::of(&it.schedule).ms)
+                || nearness(state, it, now_unix_ms) == Nearness::Closing
         };
         lead.state(|state| {
             schedules.iter().any(|it| is_pressed(state, it))
@@ -148,17 +155,19 @@ impl Basis<'_> {
         })
     }
 
-    /// Resolves when work over this input had better begin again. The leader has the routes sounded if it takes long, and
-    /// gives it up once a further segment is found poor.
-    pub async fn until_hindered(self, scheduler: &Scheduler, schedule: &Schedule, input: &Input) {
-        if let Self::Island(_) = self {
-            return sleep(ISLAND_WORK_MAX).await;
-        }
-        sleep(Duration::from_millis(Deadline::of(schedule).doubt_ms().unsigned_abs())).await;
-        let (doubted_at, lookout) = (Instant::now(), &scheduler.lookout);
-        while lookout.reach(scheduler.host.least_faults_max()).unfit_for_rounds([]).is_subset(&input.unfit) {
-            lookout.doubt(doubted_at.elapsed());
-            sleep(LOOK_INTERVAL).await;
+    /// Resolves when work over this input had better begin again. The boxes are asked what is overdue if it takes long,
+    /// and it is given up once a further segment is found poor.
+    pub async fn until_hindered(self, scheduler: &Scheduler, input: &Input) {
+        let until_more_are_poor = async {
+            sleep(ROUND_PATIENCE.mul_f64(scheduler.link.slowness())).await;
+            while scheduler.lookout.poor_segments().is_subset(&input.unfit) {
+                scheduler.lookout.raise(Alarm::Slow);
+                sleep(LOOK_INTERVAL).await;
+            }
+        };
+        match self {
+            Self::Log(_) => until_more_are_poor.await,
+            Self::Island(_) => _ = timeout(ISLAND_WORK_MAX, until_more_are_poor).await,
         }
     }
 

@@ -1,8 +1,8 @@
 //! How the time from a window's close to its deadline is spent.
 //!
 //! ```text
-//! close            doubt               late                    deadline
-//!   |  the whole job  |  routes are sounded  |  a job without what is slow  |
+//! close                                  cut-off                     deadline
+//!   |             the whole job             |  a job without what is slow  |
 //! ```
 
 use xorcast_catalog::Schedule;
@@ -11,6 +11,8 @@ use xorcast_catalog::Schedule;
 const DEFAULT_MS: i64 = 60_000;
 /// A job that leaves something out may have to start from nothing. It gets this long, within a third to a half of the time.
 const RESERVE_MS: i64 = 10_000;
+/// Time for two questions to all boxes, if some do not answer.
+const ASKING_MS: i64 = 2_000;
 const FILES_WAIT_MS_MAX: i64 = 30_000;
 
 #[derive(Clone, Copy, Debug)]
@@ -34,12 +36,17 @@ impl Deadline {
         self.ms - self.ms / 6
     }
 
-    /// From then on, the leader looks for what holds the job up.
+    /// From then on, the leader asks what holds the job up.
     pub fn doubt_ms(self) -> i64 {
         self.late_ms() / 2
     }
 
-    /// From then on, input that is slow to read is left out.
+    /// From then on, the answers count for the cut-off.
+    pub(crate) fn asking_ms(self) -> i64 {
+        self.doubt_ms().max(self.late_ms() - ASKING_MS)
+    }
+
+    /// The cut-off. From then on, input that is slow to read is left out.
     pub(crate) fn late_ms(self) -> i64 {
         self.ms - RESERVE_MS.clamp(self.ms / 3, self.ms / 2)
     }

@@ -14,11 +14,11 @@ use xorcast_model::{Grid, Moment, NodeId, Window};
 use crate::airtime;
 use crate::arrivals::{Arrivals, Awaited};
 use crate::close::{Nearness, nearness};
+use crate::cutoff::Access;
 use crate::deadline::{Deadline, grace_ms};
 use crate::history::{Ending, History, Query};
 use crate::lateness::{Course, Verdicts, is_partial};
 use crate::pages::Pages;
-use crate::reach::Access;
 use crate::{LOOSE_WINDOWS, RECENT_WINDOWS};
 
 /// A schedule that is slower than its windows skips some, and catches them up when it can.
@@ -275,7 +275,9 @@ impl Outlook<'_> {
                 |node| self.arrivals.is_slow(node) || (is_late && self.verdicts.reach.is_on_poor_segment(node));
             let has_files = (self.now_unix_ms >= grace_end_unix_ms && !is_flowing)
                 || self.owing_boxes(closed.window, gaps).into_keys().all(is_given_up);
-            return (has_files && !self.expects_results(closed, gaps, grace_end_unix_ms)).then_some(Reason::Owed);
+            let is_newest = closed.window == Moment::new(self.now_unix_ms, schedule.window_s).closed;
+            let is_due = has_files && (is_newest || !self.awaits_backlog(closed, gaps, None));
+            return (is_due && !self.expects_results(closed, gaps, grace_end_unix_ms)).then_some(Reason::Owed);
         };
         // A job that tried in vain to read what the result lacks is no reason to make that result again.
         let was_partial = !history.is_backfilling() && history.result().is_some_and(is_partial);
@@ -317,8 +319,27 @@ impl Outlook<'_> {
             false => share_ms << RERUN_DOUBLINGS_MAX.min(history.jobs.len() - 1),
         };
         // After a power cut the first result may lack most boxes, and with a few always away no final one comes soon.
-        let is_far_better = pinned.missing_boxes.len() > self.faults_max && gaps.missing_boxes.len() <= self.faults_max;
-        (is_far_better || self.has_passed(last.submitted.unix_ms, delay_ms)).then_some(Reason::Refresh)
+        // Nor does one come while files are left out, though all else is in.
+        let is_far_better = (pinned.missing_boxes.len() > self.faults_max
+            && gaps.missing_boxes.len() <= self.faults_max)
+            || (gaps.is_empty() && shortfalls(pinned).next().is_some());
+        // A box or two must not keep the others' late rows from those who read the newest windows.
+        let may_wait = !closed.is_recent || pinned.missing_boxes.len() > self.faults_max;
+        let is_due = is_far_better || self.has_passed(last.submitted.unix_ms, delay_ms);
+        (is_due && !(may_wait && self.awaits_backlog(closed, gaps, Some(pinned)))).then_some(Reason::Refresh)
+    }
+
+    /// Nothing waits for a poor segment. Only a leader sees files come.
+    fn awaits_backlog(&self, closed: &ClosedWindow, gaps: &Gaps, pinned: Option<&Gaps>) -> bool {
+        let owing = |gaps| {
+            let mut boxes = self.owing_boxes(closed.window, gaps);
+            boxes.retain(|&node, _| !self.verdicts.reach.is_on_poor_segment(node));
+            boxes
+        };
+        let (now, backlogs, of) = (owing(gaps), &self.arrivals.backlogs, (&*closed.of.name, closed.window));
+        let has_changed = pinned.map_or(now.values().any(|&files| files > 0), |it| owing(it) != now);
+        self.arrivals.led_since_unix_ms.is_some()
+            && backlogs.is_coming_in(of, &now, has_changed, self.faults_max, self.now_unix_ms)
     }
 
     /// The boxes that are up and still owe a receipt, or files that their receipts name. Each comes with the number of those

@@ -12,10 +12,10 @@ use xorcast_catalog::input::SetAsideByFile;
 use xorcast_catalog::{Gaps, Job, Manifests, Position, RankedSchedule, Rule, State, schedule_behind};
 use xorcast_model::{Moment, Window};
 
+use crate::cutoff::{Access, Alarm, Reach};
 use crate::deadline::Deadline;
 use crate::due::Outlook;
 use crate::obstacles::{Obstacles, Part, Portion};
-use crate::reach::{Access, Reach};
 
 /// Repair moves objects without changing a window's input.
 const VERDICT_AGE_MS_MAX: u64 = 10_000;
@@ -240,21 +240,26 @@ impl Outlook<'_> {
         }
     }
 
-    /// Of the windows without a result and the running jobs that are past the time of doubt, by how much the latest is.
-    pub(crate) fn overdue_ms(&self) -> Option<i64> {
-        let overdue_ms = |RankedSchedule { name, schedule, .. }| {
+    /// The boxes are asked before the cut-off, so that their answers are in by then.
+    pub(crate) fn alarm(&self) -> Option<Alarm> {
+        let alarm = |RankedSchedule { name, schedule, .. }| {
             let Moment { closed, open, since_close_ms, .. } = Moment::new(self.now_unix_ms, schedule.window_s);
             let deadline = Deadline::of(&schedule);
+            let running = || self.state.running_jobs().filter(|job| job.schedule.as_ref() == Some(&name));
             let is_awaited = closed >= schedule.from
-                && since_close_ms < deadline.ms
+                && (since_close_ms < deadline.ms || running().any(|job| job.windows.contains(&closed)))
                 && self.state.revisions(&name, closed).all(|job| job.output().is_none())
                 && schedule.tables.iter().any(|it| self.state.rows_in(it, closed..open).is_some());
-            let running = self.state.running_jobs().filter(|job| job.schedule.as_ref() == Some(&name));
-            let ages =
-                running.map(|job| self.now_unix_ms - job.submitted.unix_ms).chain(is_awaited.then_some(since_close_ms));
-            ages.map(|age_ms| age_ms - deadline.doubt_ms()).filter(|&it| it >= 0).min()
+            if is_awaited && since_close_ms >= deadline.asking_ms() {
+                return Some(Alarm::CutOff);
+            }
+            let ages_ms = running().map(|job| self.now_unix_ms - job.submitted.unix_ms);
+            ages_ms
+                .chain(is_awaited.then_some(since_close_ms))
+                .any(|it| it >= deadline.doubt_ms())
+                .then_some(Alarm::Slow)
         };
-        self.state.ranked_schedules().into_iter().filter_map(overdue_ms).min()
+        self.state.ranked_schedules().into_iter().filter_map(alarm).max()
     }
 }
 

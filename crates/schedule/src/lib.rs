@@ -7,8 +7,10 @@
 mod admission;
 mod airtime;
 mod arrivals;
+mod backlogs;
 mod basis;
 mod close;
+mod cutoff;
 mod deadline;
 mod due;
 mod history;
@@ -18,7 +20,6 @@ mod obstacles;
 mod pace;
 mod pages;
 mod publisher;
-mod reach;
 mod rounds;
 mod submitter;
 #[cfg(test)]
@@ -36,12 +37,12 @@ use xorcast_live::{Island, Live};
 use xorcast_model::{Digest, Shuffle, Window, wire};
 use xorcast_net::Link;
 
-pub use admission::{Queued, is_first_schedule_pressed, queue};
+pub use admission::{Career, Queued, is_first_schedule_pressed, queue};
 pub use close::is_quiet_for;
+pub use cutoff::{Lookout, Reach};
 pub use deadline::Deadline;
 pub use due::{backlog, due_commands};
 pub use needs::needed_input;
-pub use reach::{Lookout, Reach};
 
 use crate::basis::Basis;
 
@@ -94,7 +95,6 @@ impl Scheduler {
             self.lookout.run(lead),
             submitter::run(self, lead.clone()),
             self.run_rounds(lead),
-            self.live.set_apart(|| self.lookout.poor_segments()),
         );
     }
 
@@ -111,8 +111,22 @@ impl Scheduler {
 
     /// What a box does whether it leads or not. Never returns.
     pub async fn run_on_every_box(&self) {
-        let has_schedules = || !self.live.briefing().schedules.is_empty();
-        tokio::join!(biased; self.run_on_islands(), self.lookout.measure_distances(has_schedules));
+        let coordinates = || {
+            let leads = *self.live.catalog.leader().borrow() == Some(self.link.id());
+            (leads || (self.live.coordinates_island() && self.live.is_adrift() && !self.live.is_apart()))
+                && !self.live.briefing().schedules.is_empty()
+        };
+        // A leader is never set apart. The log finds out for itself that it is badly joined, and moves the lead.
+        let apart = || {
+            &self.lookout.poor_segments()
+                | &self.lookout.own_if_poor().into_iter().filter(|_| self.live.is_adrift()).collect()
+        };
+        tokio::join!(biased;
+            self.run_on_islands(),
+            self.lookout.watch_segments(self.faults_max, coordinates),
+            self.lookout.watch_unrest(),
+            self.live.set_apart(apart),
+        );
     }
 
     /// Runs rounds and makes live results whenever this box is the first of an island.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use xorcast_catalog::{Gaps, Job, ListedFile};
 use xorcast_model::{SegmentId, Window};
 
-use crate::reach::Access;
+use crate::cutoff::Access;
 
 /// A job keeps their names for ever. Beyond this, the segments that have most of them are left out whole.
 const SINGLE_FILES_MAX: usize = 4_000;

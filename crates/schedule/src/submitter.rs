@@ -13,6 +13,7 @@ use xorcast_catalog::{Applied, Command, Leadership, Refusal, ScheduleChange, Sta
 use crate::Scheduler;
 use crate::arrivals::Arrivals;
 use crate::close::{Nearness, nearness};
+use crate::cutoff::Alarm;
 use crate::due::{Orders, Outlook};
 use crate::lateness::Verdicts;
 use crate::pages::Pages;
@@ -97,11 +98,8 @@ async fn submit_due(
     memory.verdicts.note(reach(), now_unix_ms);
     let awaited = look(scheduler, lead, memory, now_unix_ms, |outlook| outlook.awaited());
     memory.arrivals.note(&awaited, &scheduler.link, scheduler.faults_max, now_unix_ms);
-    let (mut orders, overdue_ms) =
-        look(scheduler, lead, memory, now_unix_ms, |outlook| (outlook.orders(), outlook.overdue_ms()));
-    if let Some(overdue_ms) = overdue_ms {
-        scheduler.lookout.doubt(Duration::from_millis(overdue_ms.unsigned_abs()));
-    }
+    let (mut orders, alarm) = look(scheduler, lead, memory, now_unix_ms, |it| (it.orders(), it.alarm()));
+    alarm.into_iter().for_each(|alarm| scheduler.lookout.raise(alarm));
     // To a leader that is cut off, sound files seem lost. What it proposed then would commit once it is back.
     // And a file may have been stored anew since it was judged.
     if !memory.verdicts.reach.is_clear() && orders.commands.iter().any(|it| gives_up_input(it, refused)) {
@@ -123,7 +121,7 @@ async fn submit_due(
     scheduler.lookout.note_behind(behind);
     // A segment that comes and goes has one job after another cancelled, before any is overdue.
     if commands.iter().any(|it| matches!(it, Command::Cancel { .. })) && !memory.verdicts.reach.is_clear() {
-        scheduler.lookout.doubt(Duration::ZERO);
+        scheduler.lookout.raise(Alarm::Slow);
     }
     for command in commands {
         let id = match &command {

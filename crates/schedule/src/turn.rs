@@ -5,6 +5,7 @@ use tokio::time::{Instant, sleep};
 use xorcast_catalog::RankedSchedule;
 use xorcast_job::{JobSpec, Worker};
 use xorcast_model::{Digest, JobError, Window};
+use xorcast_net::Urgency;
 
 use crate::Scheduler;
 use crate::basis::{Basis, Input};
@@ -72,9 +73,9 @@ impl Turn<'_> {
             }
         };
         let outcome = tokio::select! { biased;
-            outcome = run(spec) => Some(outcome),
+            outcome = Urgency::Early.scope(run(spec)) => Some(outcome),
             () = pressed => None,
-            () = self.basis.until_hindered(self.scheduler, schedule, input) => None,
+            () = self.basis.until_hindered(self.scheduler, input) => None,
         };
         self.worker.release(key);
         if !matches!(outcome, Some(Ok(_))) && !must_yield() {

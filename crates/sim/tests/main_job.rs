@@ -35,9 +35,9 @@ fn a_stall_just_before_the_close_moves_no_lead() {
     assert!(is_final_within(&figures, 5) && figures.needless_changes == 0, "{figures}");
 }
 
-/// Each few files of the backlog bring a revision, which takes the processors from the rest of them.
+/// A revision for each few files of the backlog would take the processors from the rest of them.
 #[test]
-fn known_issue_revisions_keep_an_overloaded_grid_from_its_final_result() {
-    let figures = figures(&format!("{HURRIED} --cores 0.03"));
-    assert!(figures.final_result.is_none() && figures.jobs > 5, "{figures}");
+fn an_overloaded_grid_runs_a_window_again_only_when_its_backlog_is_in() {
+    let figures = figures("--segments 3 --boxes 8 --files 8 --file-gap 3 --cores 0.03");
+    assert!(is_final_within(&figures, 85) && (figures.jobs, figures.needless_changes) == (2, 0), "{figures}");
 }

@@ -29,7 +29,7 @@ async fn metrics(State(api): State<Api>) -> Result<([(HeaderName, &'static str);
 
 async fn diagnosis(State(api): State<Api>) -> Result<Json<Diagnosis>> {
     api.node.link.survey_paths().await;
-    let far_round_trip_ms = api.node.lookout.far_round_trip().await.map(|it| it.as_millis() as u64);
+    let far_round_trip_ms = api.node.link.time_far_round_trip().await.map(|it| it.as_millis() as u64);
     Ok(Json(Diagnosis { far_round_trip_ms, ..api.node.diagnosis()? }))
 }
 

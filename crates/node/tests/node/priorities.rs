@@ -109,3 +109,18 @@ async fn a_setting_that_loses_a_race_with_another_is_not_confirmed() {
     let stored = &site.nodes[0].schedules().await.unwrap()[0];
     assert_eq!((ranked.is_ok(), graced.is_ok()), (stored.priority == 7, stored.grace_s == 9.0));
 }
+
+/// The first schedule's map takes 20 s, and the second's job would take no time.
+#[tokio::test(start_paused = true)]
+async fn a_quick_job_does_not_wait_for_a_long_one() {
+    let site = Site::small().await;
+    site.deliver(0..5, -1).await;
+    site.cpus.iter().for_each(|cpu| cpu.set_simulated_costs(Duration::ZERO, Duration::from_secs(20)));
+    site.set("s", "rekey t", -1, None).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    site.cpus.iter().for_each(|cpu| cpu.set_simulated_cost(Duration::ZERO));
+    site.set("forecast", "sort t", -1, None).await;
+    let quick = site.ended(&format!("forecast@{}", window(-1)), 3).await;
+    site.assert_output(&quick, 0..5).await;
+    assert!(site.job(-1, "", 120).await.ended_unix_ms > quick.ended_unix_ms);
+}

@@ -1,8 +1,8 @@
 use xorcast_model::{Grid, SegmentId};
 
 use super::*;
+use crate::cutoff::Findings;
 use crate::due::Orders;
-use crate::reach::Findings;
 use crate::test_log::*;
 
 /// Segment 1 is poor, and its files but the first are slow to read.

@@ -1,13 +1,15 @@
 //! Which stored input can be read, and which only slowly.
 //!
 //! Three things count against a keeper: it is down, it has said that it lacks its pack, or its segment is *poor*, which means
-//! badly joined to the others. `lookout` finds those out, `sounding` times the routes against their `distances`, and `routes` judges the times.
+//! badly joined to the others. When work is late, `lookout` asks the keepers for their `packs`, and all boxes which of their
+//! messages are overdue. `poor` keeps those answers, and `cover` names the fewest segments that explain them.
 //! All of this decides only what a job is asked to read. What its result is called follows from the log.
 
-mod distances;
+mod cover;
 mod lookout;
-mod routes;
-mod sounding;
+mod older;
+mod packs;
+mod poor;
 mod unrest;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,12 +19,15 @@ use xorcast_catalog::File;
 use xorcast_model::{Grid, NodeId, Object, ObjectId, SegmentId};
 use xorcast_vault::{margin, may_be_readable};
 
+pub(crate) use self::lookout::Alarm;
 pub use self::lookout::Lookout;
 
 /// What the leader has found beyond the boxes' health.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Findings {
     pub poor: BTreeSet<SegmentId>,
+    /// The segment of the box that has asked, if all others wait for it.
+    pub own_if_poor: Option<SegmentId>,
     /// Objects that could not be read, each with the keepers that have said that they lack it.
     pub unreadable: Arc<BTreeMap<ObjectId, Arc<BTreeSet<NodeId>>>>,
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tokio::time::Instant;
-use xorcast_model::{Grid, NodeId};
+use xorcast_model::{Grid, NodeId, SegmentId};
 
 /// A box is restless if it has come back twice in this time. After a power cut all come back once.
 const MEMORY: Duration = Duration::from_secs(30);
@@ -34,11 +34,24 @@ impl Unrest {
 
     /// Whether most neighbours of the box `own` are restless, and most of all boxes.
     pub fn is_general(&self, grid: &Grid, own: NodeId, now: Instant) -> bool {
-        let is_restless =
-            |node: &&NodeId| self.returns.get(node).and_then(|it| it[0]).is_some_and(|at| now - at < MEMORY);
-        let are_most = |nodes: Vec<NodeId>| 2 * nodes.iter().filter(is_restless).count() > nodes.len();
+        let are_most = |nodes| self.are_most_restless(nodes, now);
         grid.segment_of(own).is_some_and(|it| are_most(grid.nodes_on(it).filter(|&it| it != own).collect()))
             && are_most(grid.nodes().collect())
+    }
+
+    /// As behind an uplink that loses most frames.
+    pub fn restless_segments(&self, grid: &Grid, now: Instant) -> BTreeSet<SegmentId> {
+        let restless = self.returns.keys().filter(|&&node| self.is_restless(node, now));
+        let segments = BTreeSet::from_iter(restless.filter_map(|&node| grid.segment_of(node)));
+        segments.into_iter().filter(|&it| self.are_most_restless(grid.nodes_on(it).collect(), now)).collect()
+    }
+
+    fn are_most_restless(&self, nodes: Vec<NodeId>, now: Instant) -> bool {
+        2 * nodes.iter().filter(|&&node| self.is_restless(node, now)).count() > nodes.len()
+    }
+
+    fn is_restless(&self, node: NodeId, now: Instant) -> bool {
+        self.returns.get(&node).and_then(|it| it[0]).is_some_and(|at| now - at < MEMORY)
     }
 
     /// Whether more of those that are `down` may be about to follow one that has just come back.
@@ -46,6 +59,16 @@ impl Unrest {
         let has_just_come = self.down_since.keys().any(|node| !down.contains(node))
             || self.returns.values().any(|it| it[1].is_some_and(|at| now - at < RETURN_SPREAD));
         has_just_come && !down.is_empty()
+    }
+
+    /// One that has come and gone lately may well do so again.
+    pub fn has_come_back(&self, node: NodeId, now: Instant) -> bool {
+        self.returns.get(&node).and_then(|it| it[1]).is_some_and(|at| now - at < MEMORY)
+    }
+
+    /// Others may not have heard of that yet.
+    pub fn has_just_come_back(&self, node: NodeId, now: Instant) -> bool {
+        self.returns.get(&node).and_then(|it| it[1]).is_some_and(|at| now - at < 2 * RETURN_SPREAD)
     }
 
     pub fn is_gone(&self, node: NodeId, now: Instant) -> bool {

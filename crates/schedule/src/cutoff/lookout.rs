@@ -1,0 +1,211 @@
+//! Finds out what holds scheduled work up, for whichever box coordinates it. It sends nothing until some of that is late.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use xorcast_catalog::Leadership;
+use xorcast_model::{Grid, SegmentId};
+use xorcast_net::{Lateness, Link};
+use xorcast_vault::Vault;
+
+use super::cover::{Cover, View};
+use super::packs::Witness;
+use super::poor::Complaints;
+use super::unrest::{RETURN_SPREAD, Unrest};
+use super::{Findings, Reach, older};
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+const ALARM_LASTS: Duration = Duration::from_secs(1);
+/// Between two questions.
+const REST: Duration = Duration::from_millis(500);
+/// While no work is late, but some segment is poor, or comes and goes.
+const CALM_REST: Duration = Duration::from_secs(2);
+
+/// Why the boxes should be asked what is overdue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Alarm {
+    /// A round or a job takes long.
+    Slow,
+    /// A window has come to its cut-off without a result. Until it has one, a poor segment stays so.
+    CutOff,
+}
+
+pub struct Lookout {
+    pub(super) link: Link,
+    pub(super) vault: Vault,
+    pub(super) findings: watch::Sender<Findings>,
+    /// Oldest first.
+    pub(super) witnesses: Mutex<VecDeque<Witness>>,
+    /// When each was last raised.
+    alarms: Mutex<[Option<Instant>; 2]>,
+    complaints: Mutex<Complaints>,
+    behind: Mutex<BTreeSet<String>>,
+    unrest: Mutex<Unrest>,
+    /// When this box last heard most voters again, after it had not.
+    rejoined_at: Mutex<Option<Instant>>,
+}
+
+impl Lookout {
+    pub fn new(link: Link, vault: Vault) -> Self {
+        let (findings, alarms, complaints, witnesses, behind, unrest, rejoined_at) = Default::default();
+        older::answer_soundings(&link);
+        Self { link, vault, findings, alarms, complaints, witnesses, behind, unrest, rejoined_at }
+    }
+
+    pub fn reach(&self, least_faults_max: usize) -> Reach {
+        let mut down = self.link.health().borrow().down.clone();
+        let are_returning = self.unrest.lock().are_returning(&down, Instant::now());
+        if self.are_all_slow() {
+            down.retain(|&node| self.unrest.lock().is_gone(node, Instant::now()));
+        }
+        Reach { are_returning, ..Reach::new(self.link.grid(), down, self.findings.borrow().clone(), least_faults_max) }
+    }
+
+    /// Those that this box has found badly joined to the others. Only a coordinator looks.
+    pub fn poor_segments(&self) -> BTreeSet<SegmentId> {
+        self.findings.borrow().poor.clone()
+    }
+
+    pub(crate) fn own_if_poor(&self) -> Option<SegmentId> {
+        self.findings.borrow().own_if_poor
+    }
+
+    fn are_all_slow(&self) -> bool {
+        self.unrest.lock().is_general(&self.link.grid(), self.link.id(), Instant::now())
+    }
+
+    /// Whether boxes may seem down only because this one is cut off, or has just been.
+    pub(crate) fn may_be_cut_off(&self, lead: &Leadership) -> bool {
+        let has_just_rejoined = self.rejoined_at.lock().is_some_and(|at| at.elapsed() < RETURN_SPREAD);
+        (has_just_rejoined || !self.hears_most_voters(lead)) && self.link.usual_stall().is_zero()
+    }
+
+    fn hears_most_voters(&self, lead: &Leadership) -> bool {
+        let voters = lead.voters();
+        2 * voters.iter().filter(|&&it| self.link.is_up(it)).count() > voters.len()
+    }
+
+    /// Never returns.
+    pub(crate) async fn watch_unrest(&self) {
+        let mut health = self.link.health();
+        loop {
+            self.unrest.lock().note(&health.borrow_and_update().down, Instant::now());
+            let Ok(()) = health.changed().await else { return };
+        }
+    }
+
+    async fn watch_voters(&self, lead: &Leadership) {
+        let (mut health, mut was_cut_off) = (self.link.health(), false);
+        while health.changed().await.is_ok() {
+            if std::mem::replace(&mut was_cut_off, !self.hears_most_voters(lead)) {
+                *self.rejoined_at.lock() = Some(Instant::now());
+            }
+        }
+    }
+
+    /// Resolves once something has been found since this call.
+    pub fn news(&self) -> impl Future<Output = ()> + use<> {
+        let mut findings = self.findings.subscribe();
+        async move { drop(findings.changed().await) }
+    }
+
+    /// Resolves once a segment is poor that was not at this call.
+    pub fn until_more_are_poor(&self) -> impl Future<Output = ()> + use<> {
+        let (known, mut findings) = (self.poor_segments(), self.findings.subscribe());
+        async move { drop(findings.wait_for(|it| !it.poor.is_subset(&known)).await) }
+    }
+
+    /// Whether the job reads slow input that nobody waits for any more.
+    pub fn is_behind(&self, job_id: &str) -> bool {
+        self.behind.lock().contains(job_id)
+    }
+
+    pub(crate) fn note_behind(&self, job_ids: BTreeSet<String>) {
+        *self.behind.lock() = job_ids;
+    }
+
+    /// It must be raised again and again, for as long as its cause lasts.
+    pub(crate) fn raise(&self, alarm: Alarm) {
+        self.alarms.lock()[alarm as usize] = Some(Instant::now());
+    }
+
+    fn is_raised(&self, alarm: Alarm) -> bool {
+        self.alarms.lock()[alarm as usize].is_some_and(|at| at.elapsed() < ALARM_LASTS)
+    }
+
+    /// The leader's part. What it found as an island's coordinator, or in an earlier term, is forgotten.
+    pub(crate) async fn run(&self, lead: &Leadership) {
+        self.witnesses.lock().clear();
+        *self.complaints.lock() = Complaints::default();
+        self.update(|findings| *findings = Findings::default());
+        tokio::join!(self.watch_witnesses(), self.watch_voters(lead));
+    }
+
+    /// Never returns.
+    pub(crate) async fn watch_segments(&self, faults_max: usize, coordinates: impl Fn() -> bool) {
+        let mut asked_at = Instant::now();
+        loop {
+            let is_coordinator = coordinates();
+            sleep(if is_coordinator { LOOK_INTERVAL } else { REST }).await;
+            let grid = self.link.grid();
+            let is_troubled = || {
+                !self.poor_segments().is_empty()
+                    || !self.unrest.lock().restless_segments(&grid, Instant::now()).is_empty()
+            };
+            let rested = asked_at.elapsed().div_f64(self.link.slowness());
+            let is_alarmed = self.is_raised(Alarm::Slow) || self.is_raised(Alarm::CutOff);
+            if !is_coordinator || grid.segments().len() < 2 {
+                self.update(|findings| (findings.poor, findings.own_if_poor) = Default::default());
+            } else if (is_alarmed && rested >= REST) || (rested >= CALM_REST && is_troubled()) {
+                self.ask(&grid, faults_max).await;
+                asked_at = Instant::now();
+            }
+        }
+    }
+
+    async fn ask(&self, grid: &Grid, faults_max: usize) {
+        let Some(own) = grid.segment_of(self.link.id()) else { return };
+        let doubted = self.complaints.lock().take_doubted();
+        let (answers, now) = (self.link.ask_what_is_overdue(&doubted).await, Instant::now());
+        let (known, is_cut_off_due) = (self.poor_segments(), self.is_raised(Alarm::CutOff));
+        let mut dead = self.link.health().borrow().down.clone();
+        dead.retain(|&node| !self.unrest.lock().has_come_back(node, now));
+        let view = View { grid, own, dead, faults_max };
+        let complaints = &mut *self.complaints.lock();
+        complaints.note(
+            answers,
+            |node| self.link.is_up(node) && !self.unrest.lock().has_just_come_back(node, now),
+            now,
+        );
+        let cover = complaints.judge(&view, is_cut_off_due);
+        tracing::debug!(asker = %self.link.id(), ?cover, is_cut_off_due, "asked what is overdue");
+        let restless = self.unrest.lock().restless_segments(grid, now).len();
+        let cover = match cover {
+            _ if self.are_all_slow() => Cover::MostAreLate,
+            // From behind a bad uplink, the others take turns to seem up and late.
+            Cover::Few(_) if 2 * restless > view.segments_alive() + 1 => Cover::Own,
+            cover => cover,
+        };
+        let mut poor = if is_cut_off_due { known.clone() } else { BTreeSet::new() };
+        if let Cover::Few(few) = &cover {
+            poor.extend(few);
+        }
+        if poor != known {
+            tracing::warn!(?poor, "the segments that are badly joined to the others have changed");
+        }
+        // So that outputs and shards go elsewhere.
+        poor.iter().flat_map(|&it| grid.nodes_on(it)).for_each(|node| self.link.note_late(node, Lateness::Costly));
+        self.update(|findings| (findings.poor, findings.own_if_poor) = (poor, (cover == Cover::Own).then_some(own)));
+    }
+
+    pub(super) fn update(&self, change: impl FnOnce(&mut Findings)) {
+        self.findings.send_if_modified(|findings| {
+            let before = findings.clone();
+            change(findings);
+            *findings != before
+        });
+    }
+}
