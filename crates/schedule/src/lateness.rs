@@ -251,7 +251,7 @@ impl Outlook<'_> {
                 && self.state.revisions(&name, closed).all(|job| job.output().is_none())
                 && schedule.tables.iter().any(|it| self.state.rows_in(it, closed..open).is_some());
             if is_awaited && since_close_ms >= deadline.asking_ms() {
-                return Some(Alarm::CutOff);
+                return Some(if since_close_ms < deadline.late_ms() { Alarm::Late } else { Alarm::CutOff });
             }
             let ages_ms = running().map(|job| self.now_unix_ms - job.submitted.unix_ms);
             ages_ms

@@ -29,7 +29,9 @@ const CALM_REST: Duration = Duration::from_secs(2);
 pub(crate) enum Alarm {
     /// A round or a job takes long.
     Slow,
-    /// A window has come to its cut-off without a result. Until it has one, a poor segment stays so.
+    /// A window is about to come to its cut-off without a result.
+    Late,
+    /// It has. Until it has a result, a poor segment stays so.
     CutOff,
 }
 
@@ -40,7 +42,7 @@ pub struct Lookout {
     /// Oldest first.
     pub(super) witnesses: Mutex<VecDeque<Witness>>,
     /// When each was last raised.
-    alarms: Mutex<[Option<Instant>; 2]>,
+    alarms: Mutex<[Option<Instant>; 3]>,
     complaints: Mutex<Complaints>,
     behind: Mutex<BTreeSet<String>>,
     unrest: Mutex<Unrest>,
@@ -132,8 +134,9 @@ impl Lookout {
         self.alarms.lock()[alarm as usize] = Some(Instant::now());
     }
 
+    /// That one, or a worse.
     fn is_raised(&self, alarm: Alarm) -> bool {
-        self.alarms.lock()[alarm as usize].is_some_and(|at| at.elapsed() < ALARM_LASTS)
+        self.alarms.lock()[alarm as usize..].iter().flatten().any(|at| at.elapsed() < ALARM_LASTS)
     }
 
     /// The leader's part. What it found as an island's coordinator, or in an earlier term, is forgotten.
@@ -156,10 +159,9 @@ impl Lookout {
                     || !self.unrest.lock().restless_segments(&grid, Instant::now()).is_empty()
             };
             let rested = asked_at.elapsed().div_f64(self.link.slowness());
-            let is_alarmed = self.is_raised(Alarm::Slow) || self.is_raised(Alarm::CutOff);
             if !is_coordinator || grid.segments().len() < 2 {
                 self.update(|findings| (findings.poor, findings.own_if_poor) = Default::default());
-            } else if (is_alarmed && rested >= REST) || (rested >= CALM_REST && is_troubled()) {
+            } else if (self.is_raised(Alarm::Slow) && rested >= REST) || (rested >= CALM_REST && is_troubled()) {
                 self.ask(&grid, faults_max).await;
                 asked_at = Instant::now();
             }
@@ -169,10 +171,11 @@ impl Lookout {
     async fn ask(&self, grid: &Grid, faults_max: usize) {
         let Some(own) = grid.segment_of(self.link.id()) else { return };
         let doubted = self.complaints.lock().take_doubted();
-        let (answers, now) = (self.link.ask_what_is_overdue(&doubted).await, Instant::now());
-        let (known, is_cut_off_due) = (self.poor_segments(), self.is_raised(Alarm::CutOff));
-        let mut dead = self.link.health().borrow().down.clone();
-        dead.retain(|&node| !self.unrest.lock().has_come_back(node, now));
+        let (mut answers, now) = (self.link.ask_what_is_overdue(&doubted).await, Instant::now());
+        let (known, is_cut_off_due) = (self.poor_segments(), self.is_raised(Alarm::Late));
+        let down = self.link.health().borrow().down.clone();
+        let (fickle, dead): (BTreeSet<_>, _) = down.iter().partition(|&&it| self.unrest.lock().has_come_back(it, now));
+        answers.extend(fickle.into_iter().map(|node| (node, None)));
         let view = View { grid, own, dead, faults_max };
         let complaints = &mut *self.complaints.lock();
         complaints.note(
@@ -189,7 +192,7 @@ impl Lookout {
             Cover::Few(_) if 2 * restless > view.segments_alive() + 1 => Cover::Own,
             cover => cover,
         };
-        let mut poor = if is_cut_off_due { known.clone() } else { BTreeSet::new() };
+        let mut poor = if self.is_raised(Alarm::CutOff) { known.clone() } else { BTreeSet::new() };
         if let Cover::Few(few) = &cover {
             poor.extend(few);
         }
