@@ -4,7 +4,7 @@ use xorcast_net::Service;
 
 pub const PHASE: Service = Service(64);
 pub const TIME: Service = Service(65);
-// 66 is the spool's roll call, and 67 and 68 are the schedules' soundings.
+// 66, 75 and 76 are the spool's. 67 and 68 are the soundings of 0.7.0, and 77 is the upgrade's.
 pub const SLOTS: Service = Service(80);
 pub const REDUNDANCY: Service = Service(81);
 pub const RESULT: Service = Service(82);

@@ -21,7 +21,6 @@ use xorcast_net::Class;
 
 use super::seal::Seal;
 use super::stage::StageState;
-use super::suspects::Suspects;
 use super::window::{PULLS_MAX, PULLS_MIN};
 use crate::batches::{Servers, rendezvous};
 use crate::protocol::*;
@@ -46,8 +45,6 @@ const PINGS_BYTES: u64 = 125 << 10;
 const PINGS_AIRTIME_MAX: Duration = Duration::from_millis(10);
 /// As much goes out as comes in, and there are headers.
 const AIRTIME_PER_PULLED_BYTE: f64 = 2.5;
-/// For a late server in a cell that has too many. One that is down fails by itself.
-const SLOW_CELL_PATIENCE: Duration = Duration::from_secs(8);
 const SERVERS_TRIED_MAX: usize = 40;
 const SERVERS_TRIED_BEFORE_INSISTING: usize = 3;
 
@@ -100,7 +97,6 @@ pub struct Gatherer<'a> {
     progress: Mutex<(Instant, usize)>,
     permits_max: usize,
     began: Instant,
-    suspects: Mutex<Suspects>,
     slots_seen: AtomicU32,
 }
 
@@ -121,7 +117,6 @@ impl<'a> Gatherer<'a> {
             permits_max,
             began: Instant::now(),
             slots_seen: AtomicU32::new(0),
-            suspects: Mutex::new(Suspects::among(stage.spec.cells.len())),
         }
     }
 
@@ -237,7 +232,7 @@ impl<'a> Gatherer<'a> {
             false => pending().right_future(),
         };
         let (stalling, straggling) = (pin!(self.stall(asked_at, patience)), pin!(straggling));
-        let late = pin!(select(stalling, straggling).then(|_| self.until_suspect(cell, server)));
+        let late = pin!(select(stalling, straggling).then(|_| self.stage.env.link.until_may_hedge(server)));
         let early = match select(pulling.as_mut(), late).await {
             Either::Left((outcome, _)) => Some(outcome),
             Either::Right(_) => None,
@@ -256,12 +251,6 @@ impl<'a> Gatherer<'a> {
                 Either::Right((Err(failure), pulling)) => pulling.await.map_err(|_| failure),
                 Either::Left((outcome, _)) | Either::Right((outcome, _)) => outcome,
             },
-        }
-    }
-
-    async fn until_suspect(&self, cell: u16, server: NodeId) {
-        if self.stage.env.link.is_up(server) && !self.suspects.lock().admit(cell, server) {
-            sleep(SLOW_CELL_PATIENCE).await;
         }
     }
 

@@ -13,7 +13,6 @@ mod serve;
 mod stage;
 mod standing;
 mod streams;
-mod suspects;
 mod suspension;
 mod task;
 mod wave;
@@ -349,5 +348,5 @@ impl Shared {
 }
 
 fn spawn_until<T>(stop: CancellationToken, work: impl Future<Output = T> + Send + 'static) {
-    tokio::spawn(async move { drop(stop.run_until_cancelled(work).await) });
+    tokio::spawn(xorcast_net::Urgency::current().scope(async move { drop(stop.run_until_cancelled(work).await) }));
 }
