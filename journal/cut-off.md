@@ -1,0 +1,61 @@
+# One cut-off, by what is overdue
+
+**Chosen:** each box's link notes which of its real messages to other segments are overdue. When work is late, the leader asks all boxes, and names the fewest segments that explain it.
+[The rules](../docs/internals/load.md#the-cut-off) replace the [soundings](poor-segments.md).
+
+## The problem
+
+On 2,000 boxes, soundings blamed a changing set of sound segments, and each change cancelled the window's job. A timed sample cannot tell a full segment from a lossy one, and it adds load to a grid that is already late.
+In a simulated window of 80 x 25 boxes, the echoes were 120,000 calls, and 37 of the 232 MB of control traffic after the close. That is a metastable failure: the answer to the trouble keeps it up.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Cells say which layers they lack | Not built. It sees only the exchange of a standing job, and not a whole job, a later stage, an output or a manifest that is stuck. And before the cut-off it would blame a busy segment |
+| The time that each call takes | Not built. It includes the handler, so a cell that waits for a lossy one looks as late |
+| Polls that stay unanswered, and at the cut-off also messages that take seconds | Chosen. The link answers a poll without a slot, so only lost frames cause the first. The second covers a segment that is merely thin |
+
+Up to s faults must never leave out a listed file. So a segment is named only if over s of its waits have no box in common, which is a matching in the graph of waits. One faulty box explains at most one of those.
+
+## What the storm simulation found
+
+| Version | Seeds | Failed |
+|---|---|---|
+| Soundings | 60 | 0 |
+| Real traffic alone | the same 60, and 140 more | 0, and 5 |
+| With the first four changes below | those 5, and 150 more | 0, and 3 |
+
+- **Wrong guess: a job has enough traffic to judge by.** On one bad route it can hang on a single pair of boxes, which proves nothing. So a box also says which segments seem down to it, and the boxes of a doubted route make three empty calls each.
+- **Behind a thin uplink most boxes seem down,** and nobody waits for those. They now count against their segment if most of the living are late.
+- **A leader behind a thin uplink named three sound segments.** If only its own segment waits for most others, it now names none.
+- **A window with files left out waited 160 s for its last receipt to count.** It now runs once all else is in.
+- **A sound segment that was blamed once before the cut-off stayed blamed.** The set is now held only from the cut-off.
+- **A box that comes and goes was down whenever it was asked.** It now counts as silent.
+
+The third of those three failures had no leader for 7 s. The changes were not measured one by one.
+
+The price of the proof is that a bad uplink is found later if its segment has only s + 1 boxes or fewer, since each must show it.
+
+## Backlogs
+
+`xorcast-sim main-job --segments 3 --boxes 8 --files 8 --file-gap 3 --cores 0.03`, one seed, before the rounds kept layers and with no priorities on the air:
+
+| Revisions | Jobs | Close to the final result, s |
+|---|---|---|
+| Every few seconds | 12 | 93.5 |
+| Wait while the files that are owed keep coming | 2 | 74.8 |
+
+The last file was listed at 72 s, so the rest is the processors. Waiting while the window gains any rows was not built: a trickle of late rows would hold it up for ever.
+
+## A quick job beside a long one
+
+| Option | |
+|---|---|
+| Let a job pass if its last run was quick | Not built. It knows nothing of a first run or an analyst's query |
+| Let each small job try for 2 s | Chosen. It needs no estimate. A slow one costs the job in front those 2 s of sharing |
+
+## Hedges
+
+A cell's race and each task's pulls had budgets of their own, so they added up when several ran at once. One budget on each box now covers both. It was not timed by itself.
+A stage's tasks and the vault's fetches keep their own rules.
