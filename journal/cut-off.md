@@ -26,6 +26,8 @@ Up to s faults must never leave out a listed file. So a segment is named only if
 | Real traffic alone | the same 60, and 140 more | 0, and 5 |
 | With the first four changes below | those 5, and 150 more | 0, and 3 |
 
+With all changes, and rounds that keep layers, none of 60 further seeds failed.
+
 - **Wrong guess: a job has enough traffic to judge by.** On one bad route it can hang on a single pair of boxes, which proves nothing. So a box also says which segments seem down to it, and the boxes of a doubted route make three empty calls each.
 - **Behind a thin uplink most boxes seem down,** and nobody waits for those. They now count against their segment if most of the living are late.
 - **A leader behind a thin uplink named three sound segments.** If only its own segment waits for most others, it now names none.
@@ -36,6 +38,11 @@ Up to s faults must never leave out a listed file. So a segment is named only if
 The third of those three failures had no leader for 7 s. The changes were not measured one by one.
 
 The price of the proof is that a bad uplink is found later if its segment has only s + 1 boxes or fewer, since each must show it.
+
+## Islands
+
+An island's coordinator now asks too, and has its boxes pass over a poor segment. A leader also asks when a segment comes and goes. We expected that to mend two known issues, and it mended neither.
+An island with a lossy segment still took over 15 s for live figures. Behind an uplink that loses 88 to 92%, they still lacked a stream's rows. Why was not traced, and no gain from this part has been shown.
 
 ## Backlogs
 
