@@ -16,8 +16,7 @@ fn an_output_is_stored_on_the_last_boxes_though_they_are_far() {
 }
 
 #[test]
-fn known_issue_with_long_round_trips_an_ingest_can_fail() {
+fn files_are_ingested_over_long_round_trips() {
     let round_trip_between_segments = std::time::Duration::from_millis(400);
-    let violation = run(&Scenario { round_trip_between_segments, ..Scenario::from_seed(9) }).violation;
-    assert!(violation.is_some_and(|it| it.to_string().contains("could not ingest")));
+    assert_eq!(run(&Scenario { round_trip_between_segments, ..Scenario::from_seed(9) }).violation, None);
 }
