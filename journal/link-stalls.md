@@ -34,3 +34,5 @@ That can explain at most the 2 stalls above, and was not measured alone.
 | Loans to the threads of heavy work | 3 | 1 in each | 0.29 s |
 
 A box that may not lower its niceness (`LimitNICE`) has neither the priority nor the loans.
+
+The loans to all threads came after those runs, for the stalls that were left. They have not been measured.
