@@ -109,7 +109,9 @@ impl Service<'_> {
             let (object, oracle) = (&manifest.stored.object, &mut *self.oracle.borrow_mut());
             let lacks = |id| self.world.process(id).is_some_and(|it| !it.node.vault.has(object.id));
             if object.placement.keepers.iter().all(|it| lacks(it.node)) {
-                oracle.with_a_lost_manifest.extend(manifest.totals().map(|it| it.0).chain([manifest.window]));
+                // It may have no rows of a window, and only what was refused or promised for it.
+                let has_it = |&it: &Window| state.input().manifests_in(TABLE, it).contains(&manifest);
+                oracle.with_a_lost_manifest.extend(self.plot.windows.iter().copied().filter(has_it));
             }
             let digest = manifest.stored.digest;
             if let Entry::Vacant(entry) = oracle.manifests.entry(digest) {
