@@ -30,4 +30,5 @@ Rounds in a half-done upgrade are not simulated: all boxes run one program.
 | Counting all bulk calls, less those of a run with no schedule | The puts' calls vary more than the rounds make, and rows of the usual size are not batched. The planted bug passed. It makes 900 calls for rows, where 30 do |
 | A planted bug that only stops fostering | The ordinary stage does those tokens, which is within the quarter. It broke no rule |
 
-To try 57 bugs in minutes, a copy of the source had them all at once, each behind a variable of the environment. The patches stay apart, as a product with such switches could not be trusted.
+Each was caught before segments took in their last files ahead of the pin, and none has been tried since.
+To try 59 bugs in minutes, a copy of the source had them all at once, each behind a variable of the environment. The patches stay apart, as a product with such switches could not be trusted.
