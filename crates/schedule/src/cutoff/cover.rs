@@ -83,6 +83,12 @@ impl View<'_> {
         let most = *guilts.values().max()?;
         let judge = |segment| {
             let own = weights.keys().filter(|route| route[0] == segment).flat_map(|route| routes[route].clone());
+            // A silent box is at fault itself, and says nothing against those that wait for it.
+            let is_silent = |node: NodeId| {
+                let silent = self.grid.segment_of(node).and_then(|it| routes.get(&[it, it]));
+                silent.is_some_and(|waits| waits.contains(&[node, node]))
+            };
+            let own = own.filter(|&[node, other]| node == other || !is_silent(other));
             (self.is_proven(segment, &Vec::from_iter(own)), segment)
         };
         guilts.into_iter().filter(|it| it.1 == most).map(|it| judge(it.0)).max()
@@ -189,6 +195,13 @@ mod tests {
             view.cover(&[[0, 10], [5, 10]].map(|it| it.map(NodeId)).into(), &mut [].into())
         };
         assert_eq!([11..13, 11..15, 10..15].map(cover), [few(&[]), few(&[2]), few(&[])]);
+    }
+
+    #[test]
+    fn a_silent_box_elsewhere_does_not_complete_the_proof_against_a_small_segment() {
+        let view = View { grid: &Grid::uniform(3, 2), own: SegmentId(2), dead: [].into(), faults_max: 2 };
+        let waits = [[0, 3], [1, 5], [2, 5], [3, 3], [4, 3], [5, 5]].map(|it| it.map(NodeId));
+        assert_eq!(view.cover(&waits.into(), &mut [].into()), few(&[]));
     }
 
     #[test]
