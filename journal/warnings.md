@@ -45,3 +45,13 @@ A leader may be paused between its read and its write.
 ## What is left
 
 If the leader changes while an island has cleared a key that the grid still holds, Alertmanager gets that warning once more, and the island clears it again.
+
+## False all-clears that an independent tester (a model) found
+
+| With default options | Cause | Now |
+|---|---|---|
+| A dead meter's feeder was cleared when any other feeder later got a meter | Where a key's share was null, its loss was bounded by the total's. New meters hide that | A null share clears nothing. With a lookup table and no `--expected`, any missing reading therefore holds warnings |
+| A load that sums two tables was cleared when the uncounted one fell silent | A result that counts was excused from having all its input | Only if it reads one table. An island's results were not tried |
+| One short window in a forecast's history cleared a warning, which then came back | The history is not checked | Open |
+
+Both fixes were tried only with the tester's scripts, which are not in the project.

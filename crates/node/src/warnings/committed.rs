@@ -144,17 +144,15 @@ impl Node {
         let is_own = |window: &Window| job.windows.first() <= Some(window) && *window < job.own_end();
         let lacks_readings =
             gaps.leaves_out_files() || gaps.shortfalls.iter().map(|it| &it.window).chain(&gaps.expired).any(is_own);
-        let lacks = *lacks_results || job.since_pin.is_void || (lacks_readings && counts.is_none());
+        // One count cannot speak for the readings of two tables.
+        let is_counted = counts.is_some() && job.pin.reads.len() <= 1;
+        let lacks = *lacks_results || job.since_pin.is_void || (lacks_readings && !is_counted);
         let mut witnesses = Vec::from_iter(lacks.then(|| Witness::Lacks(id.clone())));
         if let Some(coverage) = counts.and_then(|it| it.coverage.as_ref()) {
             let missing = self.missing(&id).await?;
             let tally = self.tally_in_reach(job, coverage).await.filter(|_| missing.key_column.is_some());
             let tally = tally.ok_or_else(|| Error::unavailable(format!("the keys of {id} cannot be counted")))?;
-            // Where meters may have moved between keys, none can lack more than all do together.
-            let lacking = missing.missing_share.filter(|&it| it < 1.0 && !job.is_provisional());
-            let lacking = lacking.map(|share| tally.total() as f64 * share / (1.0 - share));
-            let at_most = |key: &str| Some(lacking? / (lacking? + tally.get(key).filter(|&it| it > 0)? as f64));
-            let shares = missing.keys.into_iter().map(|it| (it.missing_share.or_else(|| at_most(&it.key)), it.key));
+            let shares = missing.keys.into_iter().map(|it| (it.missing_share, it.key));
             let shares = shares.map(|(share, key)| (if tally.get(&key).is_some() { share } else { Some(1.0) }, key));
             witnesses.push(Witness::Counts(id, BTreeMap::from_iter(shares.map(|(share, key)| (key, share)))));
         } else if has_rows {
