@@ -38,7 +38,7 @@ With all changes, and rounds that keep layers, none of 60 further seeds failed.
 The third of those three failures had no leader for 7 s. The changes were not measured one by one.
 
 A segment of s boxes or fewer cannot have so many, so there each box needs its own. Service seed 772 showed the gap in that: a faulty box elsewhere supplied the wait of a sound one, and two faults left out a file.
-A wait for a silent box now counts only against that box.
+A wait for a box that is silent, or was just down, now counts only against that box. Waits are remembered for 8 s, so unnoticed faults within that time still add up as if they came at once.
 
 The price of the proof is that a bad uplink is found later if its segment has only s + 1 boxes or fewer, since each must show it.
 

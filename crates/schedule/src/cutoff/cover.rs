@@ -25,6 +25,8 @@ pub(super) struct View<'a> {
     pub own: SegmentId,
     /// They are down, and have not come and gone. Nobody waits for them.
     pub dead: BTreeSet<NodeId>,
+    /// They were down so lately that waits for them are still remembered.
+    pub returned: BTreeSet<NodeId>,
     pub faults_max: usize,
 }
 
@@ -83,12 +85,13 @@ impl View<'_> {
         let most = *guilts.values().max()?;
         let judge = |segment| {
             let own = weights.keys().filter(|route| route[0] == segment).flat_map(|route| routes[route].clone());
-            // A silent box is at fault itself, and says nothing against those that wait for it.
+            // A box that is silent or was down is at fault itself, and says nothing against those that wait for it.
             let is_silent = |node: NodeId| {
                 let silent = self.grid.segment_of(node).and_then(|it| routes.get(&[it, it]));
                 silent.is_some_and(|waits| waits.contains(&[node, node]))
             };
-            let own = own.filter(|&[node, other]| node == other || !is_silent(other));
+            let own =
+                own.filter(|&[node, other]| node == other || !(is_silent(other) || self.returned.contains(&other)));
             (self.is_proven(segment, &Vec::from_iter(own)), segment)
         };
         guilts.into_iter().filter(|it| it.1 == most).map(|it| judge(it.0)).max()
@@ -142,7 +145,7 @@ mod tests {
         let pairs = (0..segments * BOXES).flat_map(|a| (0..segments * BOXES).map(move |b| (a, b)));
         let waits = pairs.filter(|&(a, b)| a / BOXES != b / BOXES && is_late(a, b)).map(|(a, b)| [a, b].map(NodeId));
         let grid = &Grid::uniform(segments, BOXES);
-        View { grid, own: SegmentId(0), dead: [].into(), faults_max: FAULTS_MAX }
+        View { grid, own: SegmentId(0), dead: [].into(), returned: [].into(), faults_max: FAULTS_MAX }
             .cover(&waits.collect(), &mut [].into())
     }
 
@@ -191,7 +194,7 @@ mod tests {
     fn dead_boxes_count_against_a_segment_only_if_most_of_the_living_are_late() {
         let cover = |dead: std::ops::Range<u16>| {
             let (grid, dead) = (&Grid::uniform(3, BOXES), dead.map(NodeId).collect());
-            let view = View { grid, own: SegmentId(0), dead, faults_max: FAULTS_MAX };
+            let view = View { grid, own: SegmentId(0), dead, returned: [].into(), faults_max: FAULTS_MAX };
             view.cover(&[[0, 10], [5, 10]].map(|it| it.map(NodeId)).into(), &mut [].into())
         };
         assert_eq!([11..13, 11..15, 10..15].map(cover), [few(&[]), few(&[2]), few(&[])]);
@@ -199,8 +202,17 @@ mod tests {
 
     #[test]
     fn a_silent_box_elsewhere_does_not_complete_the_proof_against_a_small_segment() {
-        let view = View { grid: &Grid::uniform(3, 2), own: SegmentId(2), dead: [].into(), faults_max: 2 };
+        let view =
+            View { grid: &Grid::uniform(3, 2), own: SegmentId(2), dead: [].into(), returned: [].into(), faults_max: 2 };
         let waits = [[0, 3], [1, 5], [2, 5], [3, 3], [4, 3], [5, 5]].map(|it| it.map(NodeId));
+        assert_eq!(view.cover(&waits.into(), &mut [].into()), few(&[]));
+    }
+
+    #[test]
+    fn nor_do_the_waits_of_boxes_that_were_just_cut_off() {
+        let (grid, returned) = (&Grid::uniform(2, 3), [1, 4].map(NodeId).into());
+        let view = View { grid, own: SegmentId(0), dead: [].into(), returned, faults_max: 2 };
+        let waits = [[1, 4], [1, 5], [2, 4], [2, 5], [3, 1], [4, 0]].map(|it| it.map(NodeId));
         assert_eq!(view.cover(&waits.into(), &mut [].into()), few(&[]));
     }
 

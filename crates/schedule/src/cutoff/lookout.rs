@@ -176,7 +176,8 @@ impl Lookout {
         let down = self.link.health().borrow().down.clone();
         let (fickle, dead): (BTreeSet<_>, _) = down.iter().partition(|&&it| self.unrest.lock().has_come_back(it, now));
         answers.extend(fickle.into_iter().map(|node| (node, None)));
-        let view = View { grid, own, dead, faults_max };
+        let returned = self.unrest.lock().returned_within(super::poor::MEMORY, now);
+        let view = View { grid, own, dead, returned, faults_max };
         let complaints = &mut *self.complaints.lock();
         complaints.note(
             answers,

@@ -10,7 +10,7 @@ use xorcast_net::Overdue;
 use super::cover::{Cover, Route, View};
 
 /// A box behind a bad uplink answers only now and then.
-const MEMORY: Duration = Duration::from_secs(8);
+pub(super) const MEMORY: Duration = Duration::from_secs(8);
 /// For one question. On a large grid, most segments have some faulty box.
 const DOUBTED_MAX: usize = 8;
 

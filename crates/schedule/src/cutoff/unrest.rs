@@ -71,6 +71,10 @@ impl Unrest {
         self.returns.get(&node).and_then(|it| it[1]).is_some_and(|at| now - at < 2 * RETURN_SPREAD)
     }
 
+    pub fn returned_within(&self, time: Duration, now: Instant) -> BTreeSet<NodeId> {
+        self.returns.iter().filter(|(_, it)| it[1].is_some_and(|at| now - at < time)).map(|it| *it.0).collect()
+    }
+
     pub fn is_gone(&self, node: NodeId, now: Instant) -> bool {
         self.down_since.get(&node).is_some_and(|&since| now - since >= ABSENCE_MIN)
     }

@@ -51,7 +51,7 @@ impl Site {
 }
 
 fn view(grid: &Grid) -> View<'_> {
-    View { grid, own: SegmentId(0), dead: [].into(), faults_max: FAULTS_MAX }
+    View { grid, own: SegmentId(0), dead: [].into(), returned: [].into(), faults_max: FAULTS_MAX }
 }
 
 fn few(segments: &[u16]) -> Cover {
