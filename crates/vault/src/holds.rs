@@ -56,9 +56,13 @@ impl Holds {
         }
     }
 
-    /// The first other box has just answered. Until then the object may only have been queueing.
+    /// The first other box has just answered. Until then the object may only have been queueing. After long, this box may
+    /// instead have been paused, and the answer be old.
     pub fn note_first_answer(&self, id: ObjectId) {
-        self.0.lock().puts.entry(id).and_modify(|(_, at)| *at = Instant::now());
+        const QUEUEING_MAX: Duration = Duration::from_secs(5);
+        if let Some((_, at)) = self.0.lock().puts.get_mut(&id).filter(|(_, at)| at.elapsed() < QUEUEING_MAX) {
+            *at = Instant::now();
+        }
     }
 
     /// Since the first other box confirmed a held object.
