@@ -71,7 +71,10 @@ fn held_rows_are_kept_and_stored_schedules_go_on() {
     }
     // Unpacking has made the spools' folders anew, so their first receipts need an operator.
     let spools = ["n000", "n001"].map(|node| site.path(&format!("c/spool/{node}/r")));
-    eventually("the files are taken", || spools.iter().flat_map(|it| entries(it)).all(|it| it.is_dir()));
+    let has_no_file = |it: &std::path::PathBuf| entries(it).iter().all(|it| it.is_dir());
+    eventually("the files are taken", || {
+        spools.iter().all(|it| has_no_file(it) && entries(&it.join(".taking")).is_empty())
+    });
     site.ok("table declare-lost --cluster c --table r --all-nodes --window 2027-01-09T18:15Z");
     for (name, rows) in [
         ("load", "src,n,kw\nn000,1,7\nn001,1,7\n"),
