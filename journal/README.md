@@ -7,6 +7,25 @@ describes the program as it was then. The [manual](../README.md#manual) describe
 A file has the name of the tester's script, if there was one, and gives any other names under which the bug was found. All testers and second readers were models.
 Files and tests under `crates/catalog` that have `state` in their path are those of release 0.5.0 (d9780e5).
 
+## Cells that compute, and warnings
+
+| Entry | Finding |
+|---|---|
+| [Layers and orders](layers-and-orders.md) | Cells keep rows and results by content, and a job is one order that any leader can repeat |
+| [Checking the layers](checking-the-layers.md) | The simulator's oracles and planted bugs for them |
+| [From the close to the client](close-to-client.md) | Each step up to the client's last byte, and what was taken off it |
+| [The large grid](large-grid.md) | What 2,000 real processes do with those |
+| [One cut-off](cut-off.md) | Overdue messages replace the soundings, and revisions wait for a backlog |
+| [Urgency](urgency.md) | The live window's bulk goes first, on a box and on its segment |
+| [Stalls of the link](link-stalls.md) | Its thread waited for the allocator's lock, which heavy work held |
+| [No multicast](no-multicast.md) | Each keeper gets only its pack, and r is 1 |
+| [Quiet boxes](quiet-boxes.md) | Idle wake-ups, and trimming at 128 MiB |
+| [The program's size](program-size.md) | Each unit of compilation had its own copy of the SQL parser's derived code |
+| [Warnings](warnings.md) | They are levels with a version, kept by the log, and a sender reads before it writes |
+| [Live chains](live-chains.md) | One box runs a chain, over history that every box keeps |
+| [Forecasts](forecasts.md) | What lies after the close is pinned apart, so it owes and outdates nothing |
+| [Old compressed files](old-compressed-files.md) | A box objects to a possible copy where the older rules cannot |
+
 ## Rules in place of guesses, and a steady lead
 
 | Entry | Finding |
