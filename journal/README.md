@@ -14,7 +14,7 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 | [Layers and orders](layers-and-orders.md) | Cells keep rows and results by content, and a job is one order that any leader can repeat |
 | [Checking the layers](checking-the-layers.md) | The simulator's oracles and planted bugs for them |
 | [From the close to the client](close-to-client.md) | Each step up to the client's last byte, and what was taken off it |
-| [The large grid](large-grid.md) | What 2,000 real processes do with those |
+| [The large grid](large-grid.md) | 2,000 real processes still collapse: sound segments are called poor, and that ends every round |
 | [One cut-off](cut-off.md) | Overdue messages replace the soundings, and revisions wait for a backlog |
 | [Urgency](urgency.md) | The live window's bulk goes first, on a box and on its segment |
 | [Stalls of the link](link-stalls.md) | Its thread waited for the allocator's lock, which heavy work held |

@@ -54,6 +54,8 @@ These are single runs of `xorcast-sim main-job --spools`. The changes were added
 Without the last two changes, the fleet's result came after 1.16 s for 1.61, and ten's last byte after 3.32 s for 4.74. The cells' rounds also changed between the two wide runs.
 Real boxes gave the right answers in two windows of `bench --preset fleet`, with four writers, but on a machine too busy to time them.
 
+A second reader (a model) saw that a paused sender could take old answers for fresh ones. So the first answer counts only within 5 s of the put's start. No test shows that.
+
 These were not timed:
 
 - A new leader asked every box which results it holds: 611 kB on 80 x 25. It now asks each segment for digests. A commit goes to its holders by segment too.

@@ -7,3 +7,33 @@ One machine holds 100 boxes at their true load, and the simulator's processor ti
 With files 10 s apart, 60 faults and the leader struck in some windows: does the grid stay steady, is the answer right, and which step after the close is now the longest?
 
 That takes 40 machines of 8 cores. Fewer cores would measure only their lack.
+
+## The answer: it is not steady
+
+`bench --preset large --file-gap 10 --last-gap 10 --repeats 3 --strike-leader-in 2,3` ran once, at 27ae1739 with the smaller build. The machines lost 5 to 10% of their time to other guests, where that was looked at, and their tunnels use their cores.
+
+**The first window had no result eight minutes after its close,** and the run was ended. That window had 60 faults, and spared the leader. There were 18 terms and 32 jobs, and no answer to check.
+
+| From the start of the log | What the leaders logged |
+|---|---|
+| 5 s | A sound segment is called poor, before any round |
+| 12 to 28 s | The first round takes 16 s, and is ended unfinished when another is. 25 objects are called unreadable |
+| 79 to 93 s | The second round has 2.1 GB to do. Up to eight segments are called poor, and it is ended too |
+| 119 s | The leader takes 0.7 s to reach most voters, and hands over |
+| 125 to 129 s | The third round is ended likewise. No round ever finished |
+| 150 s | The close's job is pinned with nothing missing. It has the whole window to do, and makes way for another after 9 s |
+| Afterwards | Jobs follow each other, and the set of poor segments changes 89 times in all. Most leaders hand over for being slow to reach the voters |
+
+In the first minute after the close, the busier of the first machine's two segments carried 48 s of traffic, 36 s of it control. Its 50 boxes used 170 CPU-seconds. That machine was a third idle in two samples.
+
+So the loops that were to be removed are still there, by other ways in:
+
+- **The cut-off takes a full segment for a lossy one.** [Its premise](cut-off.md) is that a busy segment still answers polls. Here sound ones were blamed from the first files on. Whether the emulator's queues or the tunnels lost the polls is not known.
+- **A verdict ends a round, so lateness still makes work.** The next round has all that has come meanwhile, and is later still.
+- **A leader whose segment is full looks like one behind a failing uplink,** and so does each successor.
+- Control traffic fills the air, and nothing has been done about that yet.
+
+The wrong guess was that the simulator would show this. Its 40 x 25 run, with four files, took 6.1 s, but that was before the cut-off landed. Nobody ran 80 x 25 with fifteen files and all changes together.
+0.7.0 was not run at this pace, and neither was this code with files 30 s apart. So whether this is worse than 0.7.0 is not known.
+
+Next: repeat it in the simulator, with fifteen files 10 s apart. Let no verdict end a round or the first job before the cut-off, and judge a leader's link only against how full its segment is.
