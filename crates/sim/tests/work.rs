@@ -43,6 +43,13 @@ fn a_segment_that_is_left_out_costs_only_its_keys() {
     assert_costs_little("--boxes 25 --meters 4000", "--leave-out 16%");
 }
 
+/// Its rows must be rebuilt from shards, and they are a sixth of the input.
+#[test]
+fn a_dark_segment_that_keeps_shards_elsewhere_costs_no_other_segment_its_shuffle() {
+    let [shuffled, _] = done_again(CALM, "--leave-out 16%");
+    assert!(shuffled < 0.45, "{shuffled:.2} is shuffled again");
+}
+
 #[test]
 fn a_late_file_costs_only_its_minutes() {
     assert_costs_little(CALM, "--late-by 8");

@@ -196,7 +196,8 @@ impl<'a> Fetch<'a> {
                     awaited_bytes_max = inner.asker.awaited_bytes().max(awaited_bytes_max);
                     let patience =
                         HEDGE_WAIT_MIN + latency_max.max(self.vault.airtime(awaited_bytes_max) * SEGMENT_FRACTION);
-                    self.give_up_on(|node| !inner.link.is_up(node) || progressed.elapsed() > patience)
+                    let is_late = progressed.elapsed() > patience;
+                    self.give_up_on(|node| !inner.link.is_up(node) || is_late && inner.link.may_hedge(node))
                 }
                 Ok(None) | Err(_) => return false,
             };

@@ -92,3 +92,20 @@ impl Vault {
         answers.flat_map(stream::iter).collect().await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_first_answer_that_was_long_in_coming_does_not_pass_for_fresh() {
+        for (waited_ms, age_ms) in [(4_900, 0), (5_100, 5_100)] {
+            let (holds, id) = (Holds::default(), ObjectId(1));
+            holds.0.lock().open.insert(0);
+            holds.note_put(id);
+            tokio::time::sleep(Duration::from_millis(waited_ms)).await;
+            holds.note_first_answer(id);
+            assert_eq!(holds.age(id), Some(Duration::from_millis(age_ms)));
+        }
+    }
+}

@@ -27,10 +27,14 @@ pub struct Attempt {
 }
 
 /// How much later than its peers an attempt may be.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Tolerance {
     pub factor: f64,
     pub grace: Duration,
+}
+
+impl Tolerance {
+    pub const ENDLESS: Self = Self { factor: 1.0, grace: Duration::from_secs(u32::MAX as u64) };
 }
 
 enum Progress {
@@ -42,6 +46,12 @@ enum Progress {
     /// With the time that it took.
     Done(Duration),
     GivenUp,
+}
+
+impl Progress {
+    fn is_unattended(&self) -> bool {
+        matches!(self, Self::Open { running, .. } if running.iter().all(|it| !it.2))
+    }
 }
 
 pub struct Attempts {
@@ -71,6 +81,11 @@ impl Attempts {
         matches!(self.works[work].1, Progress::Open { .. })
     }
 
+    /// Otherwise nothing changes until an attempt ends or straggles.
+    pub fn needs_clock(&self) -> bool {
+        self.tolerance != Tolerance::ENDLESS || self.works.iter().any(|it| it.1.is_unattended())
+    }
+
     pub fn stragglers(&self) -> &BTreeSet<NodeId> {
         &self.stragglers
     }
@@ -84,9 +99,7 @@ impl Attempts {
         keeps_pace: impl Fn(NodeId) -> bool,
         may_hedge: impl Fn(NodeId) -> bool,
     ) -> Vec<Attempt> {
-        let is_unattended =
-            |progress: &Progress| matches!(progress, Progress::Open { running, .. } if running.iter().all(|it| !it.2));
-        let unattended: Vec<_> = (0..self.works.len()).filter(|&work| is_unattended(&self.works[work].1)).collect();
+        let unattended: Vec<_> = (0..self.works.len()).filter(|&work| self.works[work].1.is_unattended()).collect();
         if unattended.is_empty() {
             return Vec::new();
         }

@@ -1,5 +1,6 @@
 //! Has several pieces of work done, each by its own box or by a neighbour in its place. It carries out what `choice` decides.
 
+mod any;
 mod choice;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval};
 use xorcast_model::{JobError, NodeId};
 use xorcast_net::Link;
 
+pub use self::any::{ask_any, ask_segment};
 use self::choice::Attempts;
 pub use self::choice::{Assignment, Attempt, Tolerance};
 use crate::protocol::{Failure, Mishap, Outcome};
@@ -44,13 +46,21 @@ enum Event<T> {
 impl<'a> Race<'a> {
     /// For pieces of work that differ too much to be judged by each other's times.
     pub fn in_turn(link: &'a Link, assignments: Vec<Assignment>, pings: bool) -> Self {
-        let tolerance = Tolerance { factor: 1.0, grace: Duration::MAX / 2 };
-        Self { link, assignments, has_stand_ins: true, tolerance, pings, is_input_alike: false }
+        Self { link, assignments, has_stand_ins: true, tolerance: Tolerance::ENDLESS, pings, is_input_alike: false }
     }
 
     /// `start` is also told the stragglers so far. Fails only if the query is at fault.
     pub async fn run<T, F: Future<Output = Outcome<T>>>(
         self,
+        start: impl FnMut(Attempt, &BTreeSet<NodeId>) -> F,
+    ) -> Outcome<Finish<T>> {
+        self.run_pinging_after(|| std::future::ready(()), start).await
+    }
+
+    /// For answers that pings would delay. Each attempt's box is pinged only once `is_due` has resolved.
+    pub async fn run_pinging_after<T, F: Future<Output = Outcome<T>>, D: Future>(
+        self,
+        is_due: impl Fn() -> D,
         mut start: impl FnMut(Attempt, &BTreeSet<NodeId>) -> F,
     ) -> Outcome<Finish<T>> {
         let Self { link, assignments, pings, .. } = self;
@@ -68,7 +78,8 @@ impl<'a> Race<'a> {
                     finish.mishaps.push(Mishap::StandIn { owner: owners[work], node });
                 }
                 let ending = start(attempt, attempts.stragglers()).map(move |it| Event::Ended(attempt, it));
-                let watch = pings.then(|| link.straggles(node).map(move |()| Event::Straggles(node)).right_future());
+                let straggling = || is_due().map(drop).then(move |()| link.straggles(node));
+                let watch = pings.then(|| straggling().map(move |()| Event::Straggles(node)).right_future());
                 for (event, handle) in [ending.left_future()].into_iter().chain(watch).map(abortable) {
                     events.push(event);
                     handles.entry(work).or_default().push(handle);
@@ -79,7 +90,7 @@ impl<'a> Race<'a> {
             }
             let event = tokio::select! { biased;
                 Some(event) = events.next() => event.ok(),
-                _ = ticks.tick() => {
+                _ = ticks.tick(), if attempts.needs_clock() => {
                     attempts.late(began.elapsed()).into_iter().for_each(|node| attempts.hedge(node));
                     None
                 }

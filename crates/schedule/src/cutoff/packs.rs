@@ -57,27 +57,33 @@ impl Lookout {
         self.update(|findings| findings.unreadable = Arc::new(objects.collect()));
     }
 
-    /// Those that too few keepers on sound segments confirm, the worst last, each with the keepers that lack it.
-    /// One that does not answer is held to its last word.
+    /// Those of which too many keepers are gone or say that they lack it, the worst last, each with the latter. One that is up
+    /// and does not answer is held to its last word.
     async fn unreadable<'a>(&self, objects: &'a [Object]) -> Vec<(&'a Object, BTreeSet<NodeId>)> {
         let words = self.vault.words_of_keepers(objects).await;
         let (findings, grid) = (self.findings.borrow().clone(), self.link.grid());
         let is_poor = |node| grid.segment_of(node).is_some_and(|it| findings.poor.contains(&it));
-        let is_lost = |object: &Object, node| words.get(&(object.id, node)) != Some(&true) || is_poor(node);
-        // To ask takes long if a keeper is on a poor segment.
-        let rests_on_whole_copies =
-            |it: &&Object| margin(it, |node| is_lost(it, node)) < 0 && may_be_readable(it, |node| is_lost(it, node));
-        let whole = self.vault.whole_on_keepers(objects.iter().filter(rests_on_whole_copies).collect()).await;
-        let judge = |object: &'a Object| {
-            let did_lack = |node| findings.unreadable.get(&object.id).is_some_and(|it| it.contains(&node));
-            let lacks = |&node: &NodeId| words.get(&(object.id, node)).map_or_else(|| did_lack(node), |has| !has);
-            let lacking: BTreeSet<_> = object.placement.keepers.iter().map(|it| it.node).filter(lacks).collect();
-            let margin = margin(object, |node| is_lost(object, node));
-            (margin < 0 && !whole.contains(&object.id)).then_some((margin, (object, lacking)))
+        let is_gone = |node| grid.segment_of(node).is_none() || !self.link.is_up(node) && !is_poor(node);
+        let lacks = |object: &Object, node| {
+            let did_lack = || findings.unreadable.get(&object.id).is_some_and(|it| it.contains(&node));
+            words.get(&(object.id, node)).map_or_else(did_lack, |has| !has)
         };
-        let mut found = Vec::from_iter(objects.iter().filter_map(judge));
-        found.sort_by_key(|&(margin, _)| -margin);
-        found.into_iter().map(|(_, it)| it).collect()
+        let is_lost = |object: &Object, node| lacks(object, node) || is_gone(node) || is_poor(node);
+        let lacking =
+            |it: &Object| it.placement.keepers.iter().map(|it| it.node).filter(|&node| lacks(it, node)).collect();
+        let mut short: Vec<(_, BTreeSet<_>)> = objects.iter().map(|it| (it, lacking(it))).collect();
+        // That a segment is poor is known already.
+        short.retain(|(it, lacking)| match lacking.is_empty() {
+            true => margin(it, is_gone) < 0,
+            false => margin(it, |node| is_lost(it, node)) < 0,
+        });
+        // To ask takes long if a keeper is on a poor segment.
+        let rest_on_whole_copies =
+            short.iter().map(|it| it.0).filter(|it| may_be_readable(it, |node| is_lost(it, node)));
+        let whole = self.vault.whole_on_keepers(rest_on_whole_copies.collect()).await;
+        short.retain(|it| !whole.contains(&it.0.id));
+        short.sort_by_cached_key(|(it, _)| -margin(it, |node| is_lost(it, node)));
+        short
     }
 
     /// A box may come back, or get its old disk again.
@@ -98,5 +104,47 @@ impl Lookout {
             });
             self.publish(&witnesses);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xorcast_model::{Cpu, Grid, SegmentId, Window};
+    use xorcast_net::sim::Network;
+    use xorcast_store::MemoryDisk;
+    use xorcast_vault::{FlashCopies, Purpose, Vault, VaultConfig};
+
+    use super::*;
+
+    /// Whether an object is called unreadable after its keepers have restarted, and this has been done to them.
+    async fn is_called_unreadable(is_poor: bool, harm: impl Fn(&MemoryDisk, &Cpu)) -> bool {
+        let (network, disks) = (Network::new(Grid::uniform(2, 6), 0), Vec::from_iter((0..12).map(MemoryDisk::new)));
+        let flash_copies = FlashCopies::One;
+        let config = VaultConfig { s: 2, r: Some(2), design: None, seed: 0, memory_bytes_max: 1 << 20, flash_copies };
+        let boot_all = async || {
+            let mut boxes = Vec::new();
+            for (node, disk) in (0..).map(NodeId).zip(&disks) {
+                let (link, cpu) = (network.attach(node), Cpu::simulated());
+                boxes.push((link.clone(), Vault::open(config, link, disk.mount(), cpu.clone()).await.unwrap(), cpu));
+            }
+            sleep(Duration::from_secs(10)).await;
+            boxes
+        };
+        let input = Purpose::Input { window: Window { start_unix_s: 0 } };
+        let object = boot_all().await[0].1.put(vec![vec![7; 5_000].into(); 30], input).await.unwrap();
+        (0..12).for_each(|node| network.detach(NodeId(node)));
+        let boxes = boot_all().await;
+        (0..6).for_each(|node| harm(&disks[node], &boxes[node].2));
+        let lookout = Lookout::new(boxes[6].0.clone(), boxes[6].1.clone());
+        lookout.update(|findings| findings.poor.extend(is_poor.then_some(SegmentId(0))));
+        lookout.check_packs(&[object]).await;
+        !lookout.findings.borrow().unreadable.is_empty()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn keepers_that_are_only_slow_have_lost_nothing() {
+        assert!(!is_called_unreadable(false, |_, cpu| cpu.set_simulated_cost(Duration::from_secs(30))).await);
+        assert!(!is_called_unreadable(true, |_, _| {}).await);
+        assert!(is_called_unreadable(false, |disk, _| disk.wipe()).await);
     }
 }

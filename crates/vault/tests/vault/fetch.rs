@@ -65,6 +65,22 @@ async fn slow_holders_are_passed_over_and_remembered() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_slow_holder_is_passed_over_only_within_the_budget_for_hedges() {
+    let cluster = Cluster::start(2, 8, 3, 2).await;
+    let object = cluster.vaults[0].put(chunks(1, 1), INPUT).await.unwrap();
+    let holders = holders(&cluster, &object, 0);
+    holders.iter().for_each(|&node| cluster.cpus[node].set_simulated_cost(Duration::from_secs(600)));
+    (0..8).filter(|it| !holders.contains(it)).for_each(|node| _ = cluster.links[10].may_hedge(id(node)));
+    let (before, reading) = (cluster.airtime(1).repair, async { cluster.read(10, &object).await });
+    let early = async {
+        tokio::time::sleep(Duration::from_millis(1900)).await;
+        cluster.airtime(1).repair - before
+    };
+    let (read, early_bytes) = tokio::join!(reading, early);
+    assert!(read == chunks(1, 1) && early_bytes < object.bytes / 2, "{early_bytes}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn damage_is_never_returned() {
     let mut cluster = Cluster::start(1, 8, 3, 2).await;
     let object = cluster.vaults[0].put(chunks(1, 1), INPUT).await.unwrap();

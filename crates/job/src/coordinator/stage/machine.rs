@@ -36,6 +36,8 @@ pub trait Peers {
     fn keeps_pace(&self, node: NodeId) -> bool;
     /// It has lately been late, so work should go to others.
     fn is_avoided(&self, node: NodeId) -> bool;
+    /// Whether its work may be given to a second box now. If so, that counts against the budget.
+    fn may_hedge(&self, node: NodeId) -> bool;
     fn incarnation(&self, node: NodeId) -> Option<Incarnation>;
     fn airtime(&self, node: NodeId, bytes: u64) -> Duration;
     /// The same, with all of its segment sending at once.
@@ -233,6 +235,7 @@ impl Machine {
                 self.pace.is_late(task, idle[usize::from(task.cell)], || self.ledger.hedges(task.id), now, peers)
             })
             .map(|task| task.id.node)
+            .filter(|&node| peers.may_hedge(node))
             .collect();
         self.note_late(late.iter().copied(), Lateness::Severe);
         let hedged = late.iter().map(|&node| self.ledger.hedge(node)).sum();

@@ -222,6 +222,10 @@ impl Peers for Link {
         self.is_avoided(node)
     }
 
+    fn may_hedge(&self, node: NodeId) -> bool {
+        self.may_hedge(node)
+    }
+
     fn incarnation(&self, node: NodeId) -> Option<Incarnation> {
         self.incarnation(node)
     }

@@ -19,6 +19,7 @@ const BUCKET_BYTES: u64 = 30_000;
 
 #[derive(Default)]
 struct Boxes {
+    is_budget_spent: bool,
     down: BTreeSet<NodeId>,
     avoided: BTreeSet<NodeId>,
     stalling: BTreeSet<NodeId>,
@@ -41,6 +42,10 @@ impl Peers for Boxes {
 
     fn is_avoided(&self, node: NodeId) -> bool {
         self.avoided.contains(&node)
+    }
+
+    fn may_hedge(&self, _: NodeId) -> bool {
+        !self.is_budget_spent
     }
 
     fn incarnation(&self, node: NodeId) -> Option<Incarnation> {
@@ -216,6 +221,20 @@ fn a_task_that_lags_its_peers_is_hedged_and_the_loser_is_cancelled() {
         assert!(matches!(rig.finish(winner)[..], [Action::Cancel(it)] if it == loser));
         rig.finish(loser);
         assert_eq!(rig.machine.into_results().len(), 8);
+    }
+}
+
+#[test]
+fn a_late_task_waits_for_the_budget_and_one_whose_box_is_down_does_not() {
+    for is_down in [false, true] {
+        let mut rig = Rig::shuffled();
+        rig.boxes.is_budget_spent = true;
+        rig.finish_all_but(5);
+        assert!(rig.tick_at(1_000).is_empty());
+        rig.boxes.is_budget_spent = is_down;
+        rig.boxes.down.extend(is_down.then_some(NodeId(5)));
+        let calls = rig.tick_at(1_001);
+        rig.heir(&calls, task(0, 5));
     }
 }
 

@@ -9,6 +9,7 @@ mod founding;
 mod judging;
 mod led;
 mod orders;
+mod sources;
 mod spreading;
 
 use std::sync::Arc;
@@ -19,7 +20,8 @@ use xorcast_model::{Digest, wire};
 pub(super) use self::borrow::Loan;
 pub use self::led::Led;
 use self::led::LedStage;
-use self::orders::{Call, Reaped, Sources};
+use self::orders::{Call, Reaped};
+use self::sources::Sources;
 use self::spreading::Located;
 use super::Run;
 use super::buckets::is_exact_cover;
@@ -91,12 +93,19 @@ impl Run<'_> {
             .writer_for(stage.plan, stage.info, notes.result_bytes.unwrap_or(u64::MAX >> 16), crews)
             .await
             .is_some();
-        let call = Call {
+        let began = self.timeline.began;
+        let call = || Call {
             reduce: if notes.are_results_large || may_print { Reduce::Whole } else { Reduce::Changed },
             returned_bytes_max: if stay { 0 } else { u64::MAX },
-            ..Call::of(&stage.series, self.timeline.began)
+            ..Call::of(&stage.series, began)
         };
-        let reaped = self.order(&led, &sources, call).await?;
+        let mut reaped = self.order(&led, &sources, call()).await?;
+        if reaped.has_failed
+            && sources.have_gone_dark(&self.env.link)
+            && let Some(sources) = self.sources(stage.inputs)
+        {
+            reaped = self.order(&led, &sources, call()).await?;
+        }
         self.use_results(&led, stage.plan, stage.info, (stage.sides, stage.inputs), reaped).await
     }
 
@@ -196,7 +205,7 @@ impl Run<'_> {
         Ok(Some(self.fetch_bundles(&bundles).await?.into_iter().map(|(_, kept)| kept).collect()))
     }
 
-    /// `None` if some segment cannot speak for its own input.
+    /// `None` if no segment can speak for some of the input.
     fn sources(&self, inputs: &Manifest) -> Option<Sources> {
         Sources::of(&self.env.link, inputs, &self.job.shunned)
     }

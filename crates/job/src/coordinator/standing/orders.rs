@@ -7,14 +7,14 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use xorcast_model::engine::TokenRange;
 use xorcast_model::{NodeId, SegmentId, wire};
-use xorcast_net::Link;
 
 use super::led::LedStage;
+use super::sources::{Sources, names_of};
 use super::spreading::Located;
 use crate::Series;
 use crate::attempts::{Attempt, Finish, Race, delegation};
 use crate::batches::rendezvous;
-use crate::contents::{Contents, difference, take_all};
+use crate::contents::Contents;
 use crate::coordinator::ledger::Kept;
 use crate::coordinator::{Phase, Run, prepare};
 use crate::protocol::*;
@@ -22,52 +22,6 @@ use crate::protocol::*;
 /// With more new input for each box, slow pings alone decide nothing.
 const PINGED_BYTES_MAX: u64 = 3 << 20;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
-
-/// A stage's input, by the segment that holds it.
-pub struct Sources(BTreeMap<SegmentId, Manifest>);
-
-impl Sources {
-    /// `None` if there is none, or some is on a segment that has no box to ask.
-    pub fn of(link: &Link, inputs: &Manifest, shunned: &BTreeSet<SegmentId>) -> Option<Self> {
-        let (grid, mut sources) = (link.grid(), BTreeMap::<_, Manifest>::new());
-        for entry in inputs {
-            let segment = entry.object.placement.cell.members.iter().find_map(|&node| grid.segment_of(node))?;
-            sources.entry(segment).or_default().push(entry.clone());
-        }
-        let is_fit =
-            |segment: &SegmentId| !shunned.contains(segment) && grid.nodes_on(*segment).any(|it| link.is_up(it));
-        (!sources.is_empty() && sources.keys().all(is_fit)).then_some(Self(sources))
-    }
-
-    pub fn bytes_per_box_max(&self, link: &Link) -> u64 {
-        let per_box = |(&segment, entries)| bytes_of(entries) / link.grid().nodes_on(segment).count().max(1) as u64;
-        self.0.iter().map(per_box).max().unwrap_or(0)
-    }
-
-    /// Of each segment, the objects that it has not been told of, and how many it has been told of that are not here.
-    pub fn beyond(&self, led: &LedStage) -> (Self, usize) {
-        let (told, mut gone) = (led.told.lock(), 0);
-        gone += told.iter().filter(|it| !self.0.contains_key(it.0)).map(|it| it.1.len()).sum::<usize>();
-        let beyond = |(segment, entries): (&SegmentId, &Manifest)| {
-            let (lost, new) = difference(told.get(segment).map_or(&[], |it| it), &names_of(entries));
-            gone += lost.len();
-            (*segment, take_all(&mut entries.clone(), &new, Entry::contents).unwrap_or_default())
-        };
-        (Self(self.0.iter().map(beyond).collect()), gone)
-    }
-
-    pub fn bytes(&self) -> u64 {
-        self.0.values().map(bytes_of).sum()
-    }
-}
-
-fn bytes_of(manifest: &Manifest) -> u64 {
-    manifest.iter().map(|entry| entry.object.bytes).sum()
-}
-
-fn names_of(manifest: &Manifest) -> Vec<Contents> {
-    manifest.iter().map(Entry::contents).collect()
-}
 
 /// What the segments are to do with the input.
 pub struct Call {
@@ -161,8 +115,7 @@ impl Run<'_> {
             let is_open = |crew: &u16| answers.get(crew).is_none_or(|it| !is_finished(&it.1, self.is_round));
             let open =
                 Vec::from_iter((0..).zip(crews).filter(|it| is_open(&it.0)).map(|(crew, it)| (crew, it.segment)));
-            if open.is_empty() || is_repeat && self.sources(&sources.0.values().flatten().cloned().collect()).is_none()
-            {
+            if open.is_empty() || is_repeat && sources.have_gone_dark(&self.env.link) {
                 break;
             }
             let works = allot(open.into_iter(), &input, &hosts);

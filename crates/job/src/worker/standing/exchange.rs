@@ -16,13 +16,13 @@ use itertools::Itertools;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use xorcast_model::{JobError, NodeId, SegmentId};
-use xorcast_net::{Class, Link};
+use xorcast_net::Class;
 
 use super::layers::{Layering, Layerings};
 use super::parcels::Parcel;
 use super::rows;
 use super::state::Standing;
-use crate::attempts::{Assignment, Attempt, Race, Tolerance, delegation};
+use crate::attempts::{Assignment, Attempt, Race, Tolerance, ask_segment, delegation};
 use crate::contents::{Contents, difference};
 use crate::protocol::*;
 use crate::worker::Shared;
@@ -36,61 +36,14 @@ const SEGMENTS_PER_IMPORTER: usize = 8;
 /// Each multicast is answered by every member, so an answer waits this long for others to go with it.
 const BATCH_TIME_MAX: Duration = Duration::from_millis(150);
 const TOLERANCE: Tolerance = Tolerance { factor: 3.0, grace: Duration::from_secs(1) };
-const NO_LIMIT: Tolerance = Tolerance { factor: 1.0, grace: UNKNOWN_TIME_MAX };
 const PING_DELAY_MIN: Duration = Duration::from_millis(50);
 /// A box that has yet to hear of an input holds the question so long. Then another is asked.
 const HOLD: Duration = Duration::from_millis(250);
 const CHARTER_WAIT: Duration = Duration::from_millis(50);
-/// Whoever gave the order gives up sooner if that segment has failed. So this only ends work that nobody waits for.
-const UNKNOWN_TIME_MAX: Duration = Duration::from_secs(120);
-const ASKED_AT_ONCE_MAX: usize = 3;
-const FAILURES_MAX: usize = 8;
 /// Before a box is pinged, unless a result waits.
 pub const PATIENCE: Duration = Duration::from_secs(1);
 /// As much goes out as comes in, and what comes in is multicast.
 const AIRTIME_PER_BYTE: u32 = 3;
-
-/// Asks one box of the segment, and another if that fails, has no answer yet, or straggles once `is_due` has resolved.
-pub async fn ask_segment<R: Request, T, F: Future>(
-    link: &Link,
-    segment: SegmentId,
-    request: &R,
-    is_due: impl Fn() -> F,
-    accept: impl Fn(R::Reply) -> Option<T>,
-) -> Outcome<(NodeId, T)> {
-    let mut boxes = Vec::from_iter(link.grid().nodes_on(segment));
-    let turn = (usize::from(link.id().0) + usize::from(link.id().0) / boxes.len().max(1)) % boxes.len().max(1);
-    boxes.rotate_left(turn);
-    boxes.sort_by_cached_key(|&node| !link.keeps_pace(node) || link.is_avoided(node));
-    let (mut asked, mut awaited, mut failed, began) = (FuturesUnordered::new(), Vec::new(), Vec::new(), Instant::now());
-    while failed.len() < FAILURES_MAX && began.elapsed() < UNKNOWN_TIME_MAX {
-        let is_free = |node: &NodeId| link.is_up(*node) && !awaited.contains(node) && !failed.contains(node);
-        let next =
-            boxes.iter().position(is_free).filter(|_| awaited.len() < ASKED_AT_ONCE_MAX).map(|it| boxes.remove(it));
-        if let Some(node) = next {
-            boxes.push(node);
-            awaited.push(node);
-            asked.push(call(link, node, Class::Plain, request).map(move |reply| (node, reply)));
-        }
-        let straggles = async {
-            is_due().await;
-            link.straggles(next.expect("it is checked")).await;
-        };
-        let (node, reply) = tokio::select! { biased;
-            Some(answer) = asked.next() => answer,
-            () = straggles, if next.is_some() => continue,
-            else => break,
-        };
-        awaited.retain(|&it| it != node);
-        match reply.map(&accept) {
-            Ok(Some(answer)) => return Ok((node, answer)),
-            Ok(None) => {}
-            Err(failure @ Failure::Job(JobError::Query(_))) => return Err(failure),
-            Err(_) => failed.push(node),
-        }
-    }
-    Err(Failure::Job(JobError::Unavailable { reason: "no box could give some of the input".into(), nodes: failed }))
-}
 
 /// The layers of this segment's input, if they are announced soon.
 async fn announced(standing: &Standing, segment: SegmentId, wanted: Option<Contents>) -> Option<(Contents, Layering)> {
@@ -197,7 +150,7 @@ pub async fn import(
         parts.keys().map(|&owner| Assignment { owner, neighbours: neighbours.clone(), bytes: 0 }).collect();
     let parts = Vec::from_iter(parts.into_values());
     // A segment that is late with its last files makes no importer late.
-    let tolerance = if parts.iter().flatten().any(|it| it.1.is_none()) { NO_LIMIT } else { TOLERANCE };
+    let tolerance = if parts.iter().flatten().any(|it| it.1.is_none()) { Tolerance::ENDLESS } else { TOLERANCE };
     let race = Race { link, assignments, has_stand_ins: true, tolerance, pings: is_urgent, is_input_alike: true };
     let ask = |Attempt { work, node }, _: &_| {
         let (charter, wanted, airtime) = (standing.id, parts[work].clone(), airtime * AIRTIME_PER_BYTE);

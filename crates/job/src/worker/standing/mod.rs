@@ -15,6 +15,7 @@ mod closing;
 mod exchange;
 mod layers;
 mod maps;
+mod owners;
 mod parcels;
 pub mod rows;
 mod state;

@@ -13,10 +13,11 @@ use tokio::time::sleep;
 use xorcast_model::engine::{Slots, TokenRange};
 use xorcast_model::{Blob, NodeId, SegmentId};
 
-use super::exchange::{PATIENCE, ask_segment};
+use super::exchange::PATIENCE;
 use super::layers::OwnLayer;
 use super::parcels::{Parcel, Rows};
 use super::state::Standing;
+use crate::attempts::ask_segment;
 use crate::contents::Contents;
 use crate::protocol::*;
 use crate::worker::gather::{Gatherer, Wanted};

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{OptionFuture, try_join_all};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
+use futures::future::try_join_all;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use xorcast_model::engine::Mapped;
-use xorcast_model::{JobError, NodeId, wire};
-use xorcast_net::{Class, Link};
+use xorcast_model::{NodeId, wire};
+use xorcast_net::Class;
 
+use crate::attempts::ask_any;
 use crate::protocol::*;
 use crate::worker::stage::StageState;
 use crate::worker::{Shared, task};
@@ -31,7 +31,9 @@ pub async fn write_part(worker: Arc<Shared>, request: WritePart) -> Outcome<Writ
     let is_late = is_late.shared();
     let pull = async |(bundle, holders): &(BundleId, Vec<NodeId>)| {
         let request = PullBundle { stage: StageRef::new(stage.key, introduction.coordinator), bundle: *bundle, range };
-        let stream = pull_from_any(link, holders, &request, is_late.clone()).await?;
+        let pulled =
+            ask_any(link, holders.clone(), || is_late.clone(), |node| call(link, node, Class::Plain, &request));
+        let (_, stream) = pulled.await?.ok_or_else(|| Failure::of_box("a cell's results cannot be had"))?;
         answered.send_modify(|count| *count += 1);
         let scratch = stage.env.resources.scratch.clone();
         Ok(cpu.brief(move || scratch.keep(stream)).await?)
@@ -42,29 +44,6 @@ pub async fn write_part(worker: Arc<Shared>, request: WritePart) -> Outcome<Writ
     match task::hand_in(&stage, results).await? {
         TaskOutput::Stored(stored) => Ok(Written { stored, before_puts }),
         _ => Err(Failure::of_box("the stage writes no output")),
-    }
-}
-
-/// Asks the next holder too whenever one fails, or straggles once it `is_late`.
-async fn pull_from_any(
-    link: &Link,
-    holders: &[NodeId],
-    request: &PullBundle,
-    is_late: impl Future<Output = ()> + Clone,
-) -> Outcome<Bytes> {
-    let (mut holders, mut pulls) = (holders.iter().copied().filter(|&it| link.is_up(it)), FuturesUnordered::new());
-    loop {
-        let node = holders.next();
-        pulls.extend(node.map(|node| call(link, node, Class::Plain, request)));
-        let straggles = OptionFuture::from(node.map(|node| is_late.clone().then(move |()| link.straggles(node))));
-        tokio::select! { biased;
-            pulled = pulls.next() => match pulled {
-                Some(outcome @ (Ok(_) | Err(Failure::Job(JobError::Query(_))))) => return outcome,
-                Some(Err(_)) => {}
-                None => return Err(Failure::of_box("a cell's results cannot be had")),
-            },
-            Some(()) = straggles => {}
-        }
     }
 }
 

@@ -1,0 +1,73 @@
+//! Which segment speaks for which of a stage's input.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use xorcast_model::SegmentId;
+use xorcast_net::Link;
+
+use super::led::LedStage;
+use crate::batches::rendezvous;
+use crate::contents::{Contents, difference, take_all};
+use crate::protocol::*;
+
+/// A stage's input, by the segment that speaks for it.
+pub struct Sources(pub BTreeMap<SegmentId, Manifest>);
+
+impl Sources {
+    /// `None` if there is none, or some is on a segment that is shunned.
+    ///
+    /// A small segment keeps shards elsewhere, so its input is read even if it is dark. Another segment then speaks for that.
+    pub fn of(link: &Link, inputs: &Manifest, shunned: &BTreeSet<SegmentId>) -> Option<Self> {
+        let (grid, mut sources) = (link.grid(), BTreeMap::<_, Manifest>::new());
+        for entry in inputs {
+            let segment = entry.object.placement.cell.members.iter().find_map(|&node| grid.segment_of(node))?;
+            sources.entry(segment).or_default().push(entry.clone());
+        }
+        if sources.keys().any(|it| shunned.contains(it)) {
+            return None;
+        }
+        for (dark, entries) in Vec::from_iter(sources.extract_if(.., |&it, _| is_dark(link, it))) {
+            let speaker = rendezvous(dark.0.into(), sources.keys().copied(), |it| it.0.into())?;
+            sources.entry(speaker).or_default().extend(entries);
+        }
+        (!sources.is_empty()).then_some(Self(sources))
+    }
+
+    /// Whether some segment has had no box to ask since these were sorted.
+    pub fn have_gone_dark(&self, link: &Link) -> bool {
+        self.0.keys().any(|&it| is_dark(link, it))
+    }
+
+    pub fn bytes_per_box_max(&self, link: &Link) -> u64 {
+        let per_box = |(&segment, entries)| bytes_of(entries) / link.grid().nodes_on(segment).count().max(1) as u64;
+        self.0.iter().map(per_box).max().unwrap_or(0)
+    }
+
+    /// Of each segment, the objects that it has not been told of, and how many it has been told of that are not here.
+    pub fn beyond(&self, led: &LedStage) -> (Self, usize) {
+        let (told, mut gone) = (led.told.lock(), 0);
+        gone += told.iter().filter(|it| !self.0.contains_key(it.0)).map(|it| it.1.len()).sum::<usize>();
+        let beyond = |(segment, entries): (&SegmentId, &Manifest)| {
+            let (lost, new) = difference(told.get(segment).map_or(&[], |it| it), &names_of(entries));
+            gone += lost.len();
+            (*segment, take_all(&mut entries.clone(), &new, Entry::contents).unwrap_or_default())
+        };
+        (Self(self.0.iter().map(beyond).collect()), gone)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.0.values().map(bytes_of).sum()
+    }
+}
+
+fn is_dark(link: &Link, segment: SegmentId) -> bool {
+    !link.grid().nodes_on(segment).any(|it| link.is_up(it))
+}
+
+fn bytes_of(manifest: &Manifest) -> u64 {
+    manifest.iter().map(|entry| entry.object.bytes).sum()
+}
+
+pub fn names_of(manifest: &Manifest) -> Vec<Contents> {
+    manifest.iter().map(Entry::contents).collect()
+}
