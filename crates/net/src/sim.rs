@@ -18,10 +18,10 @@ use xorcast_model::{Grid, NodeId, SegmentId};
 
 use crate::channel::Channel;
 use crate::driver::{Addresses, Driver};
-pub use crate::protocol::Subject;
 use crate::protocol::{
     Audience, DATAGRAM_BYTES_MAX, Datagram, FRAMING_BYTES, Header, IP_AND_UDP_BYTES, Identity, Time, Topology, Wiretap,
 };
+pub use crate::protocol::{Part, Subject};
 pub use crate::pump::Handler;
 use crate::pump::Shared;
 use crate::{Class, ClusterKey, Incarnation, KeyRing, Link, SegmentTraffic, Service};

@@ -6,6 +6,7 @@ mod port;
 pub mod record;
 mod segment;
 pub mod stream;
+mod troubles;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -23,13 +24,14 @@ use tokio::io::AsyncReadExt;
 use tokio::net::{UdpSocket, UnixListener, UnixStream};
 use tokio::sync::Notify;
 use tokio::task::{JoinSet, yield_now};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, interval, sleep};
 use xorcast_model::{NodeId, SegmentId, wire};
 
 use self::port::Port;
 use self::record::{COMMAND_V1, RECORDS_V1};
 use self::segment::Segment;
 use self::stream::{Stream, socket_path};
+use self::troubles::STAMP_BYTES;
 use crate::protocol::IP_AND_UDP_BYTES;
 use crate::{ConfigError, Medium, NetworkConfig};
 
@@ -38,6 +40,7 @@ use crate::{ConfigError, Medium, NetworkConfig};
 const BATCH_TIME: Duration = Duration::from_millis(1);
 /// How often we look whether a box that frames wait for is ready for them.
 const STALLED_BOX_INTERVAL: Duration = Duration::from_millis(5);
+const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 const NICENESS: i32 = -15;
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 const UDP_BYTES_MAX: usize = 64 << 10;
@@ -89,6 +92,7 @@ pub async fn run_emulator(config: NetworkConfig, segment: SegmentId) -> io::Resu
     // One lost fragment loses a whole bundle, which would turn 2% of loss between two machines into 37%.
     let others = config.segments.iter().filter_map(|other| emulator_address(&config, other.id).ok());
     segment.bundle_bytes_max = others.flat_map(unfragmented_bytes_max).fold(segment.bundle_bytes_max, usize::min);
+    segment.bundle_bytes_max = segment.bundle_bytes_max.saturating_sub(STAMP_BYTES);
     let segment = Mutex::new(segment);
     let (streams, offered) = Default::default();
     let emulator = Arc::new(Emulator { config, started: Instant::now(), socket, segment, streams, offered });
@@ -96,8 +100,10 @@ pub async fn run_emulator(config: NetworkConfig, segment: SegmentId) -> io::Resu
     let mut tasks = JoinSet::new();
     tasks.spawn(emulator.clone().hear_other_emulators());
     tasks.spawn(emulator.clone().deliver());
+    let mut reports = interval(REPORT_INTERVAL);
     loop {
         tokio::select! {
+            _ = reports.tick() => emulator.segment.lock().report(),
             accepted = listener.accept() => drop(tasks.spawn(emulator.clone().hear_box(accepted?.0))),
             Some(ended) = tasks.join_next() => ended.map_err(io::Error::other)?,
         }
@@ -163,7 +169,11 @@ impl Emulator {
         segment.depart(now);
         for (other, bundles) in std::mem::take(&mut segment.bundles) {
             let Ok(address) = emulator_address(&self.config, other) else { continue };
-            bundles.iter().for_each(|bundle| _ = self.socket.try_send_to(bundle, address));
+            for mut bundle in bundles {
+                let route = [segment.id, other];
+                segment.troubles.stamp(now, route, &mut bundle);
+                _ = self.socket.try_send_to(&bundle, address);
+            }
         }
         let boxes = segment.ports.len();
         segment.ports.retain(|node, port| {

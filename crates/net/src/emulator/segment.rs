@@ -10,6 +10,7 @@ use xorcast_model::{NodeId, SegmentId};
 use super::control::Command;
 use super::port::Port;
 use super::record::{HEAD_BYTES, RECORDS_V1, Record};
+use super::troubles::Troubles;
 use crate::SegmentTraffic;
 use crate::channel::Channel;
 use crate::protocol::{Audience, DATAGRAM_BYTES_MAX, Header, Time};
@@ -30,7 +31,7 @@ struct Queued {
 }
 
 pub struct Segment {
-    id: SegmentId,
+    pub id: SegmentId,
     channel: Channel,
     queue: VecDeque<Queued>,
     /// Added to every frame's time in the queue.
@@ -52,6 +53,7 @@ pub struct Segment {
     pub bundle_bytes_max: usize,
     /// The UDP datagrams that wait for each other emulator.
     pub bundles: BTreeMap<SegmentId, Vec<Vec<u8>>>,
+    pub troubles: Troubles,
 }
 
 impl Segment {
@@ -74,6 +76,7 @@ impl Segment {
             ports,
             bundle_bytes_max: BUNDLE_BYTES_MAX,
             bundles,
+            troubles: Troubles::default(),
         }
     }
 
@@ -89,9 +92,15 @@ impl Segment {
         self.channel.traffic
     }
 
+    pub fn report(&mut self) {
+        self.troubles.report(self.channel.traffic);
+    }
+
     /// `from` is `None` for a frame that another emulator has passed on.
     pub fn offer(&mut self, now: Time, from: Option<NodeId>, record: Record) {
-        if from.is_some() || self.far_delay.is_zero() {
+        if from.is_none() && record.to.is_none() {
+            self.troubles.note_stamp(now, record);
+        } else if from.is_some() || self.far_delay.is_zero() {
             self.enqueue(now, from, record);
         } else if self.approaching.len() < APPROACHING_FRAMES_MAX {
             self.approaching.push_back((now + self.far_delay, record));
@@ -121,6 +130,7 @@ impl Segment {
             self.enqueue(now, None, record);
         }
         let last = self.ticks.map_or(now, |[_, last]| last);
+        self.troubles.note_stall(now - last);
         self.ticks = self.channel.is_busy(last + BUSY_TIME_MIN).then_some([last, now]);
         while let Some(Queued { from, record, .. }) = self.queue.pop_front_if(|queued| queued.leaves_at <= now) {
             let is_lost_on_uplink = record.segment != self.id && self.random.random_bool(self.uplink_loss);

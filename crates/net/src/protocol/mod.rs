@@ -59,4 +59,4 @@ pub use header::{AUDIENCE_OFFSET, Audience, DATAGRAM_BYTES_MAX, FRAMING_BYTES, H
 pub use overdue::ROUND_TRIP_MAX;
 pub use sprays::Spray;
 pub use topology::Topology;
-pub use wiretap::{Subject, Wiretap};
+pub use wiretap::{Part, Subject, Wiretap};

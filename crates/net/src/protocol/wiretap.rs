@@ -20,7 +20,19 @@ pub enum Subject<'a> {
         id: CallId,
         /// The first frame of a request has its service, and its first bytes.
         opening: Option<(Service, &'a [u8])>,
+        part: Part,
     },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Part {
+    Request,
+    Reply,
+    Repair,
+    Poll,
+    /// What a receiver lacks, and its credit.
+    Status,
+    Acknowledgement,
 }
 
 /// It must see each box introduce itself.
@@ -60,21 +72,22 @@ impl Wiretap {
         session.window.record(counter);
 
         let (frame, payload) = postcard::take_from_bytes(&self.plain).ok()?;
-        let call = |id, is_from_caller: bool| {
-            Some(Subject::Call { caller: if is_from_caller { from } else { to? }, id, opening: None })
+        let call = |id, is_from_caller: bool, part| {
+            Some(Subject::Call { caller: if is_from_caller { from } else { to? }, id, opening: None, part })
         };
-        let part_of = |message: MessageId| call(message.call(), !message.is_reply());
+        let part_of = |message: MessageId, part| call(message.call(), !message.is_reply(), part);
         match frame {
             Frame::Data(it) if it.index == 0 && !it.message.is_reply() => {
                 let (head, request) = postcard::take_from_bytes::<RequestHead>(payload).ok()?;
                 let opening = Some((Service(head.service), request));
-                Some(Subject::Call { caller: from, id: it.message.call(), opening })
+                Some(Subject::Call { caller: from, id: it.message.call(), opening, part: Part::Request })
             }
-            Frame::Data(it) | Frame::Resent(it) | Frame::Parity(it) => part_of(it.message),
-            Frame::Poll { message, .. } => part_of(message),
-            Frame::Status(it) => call(it.message.call(), it.message.is_reply()),
-            Frame::Close(id) => call(id, true),
-            Frame::Received(id) | Frame::Gone(id) => call(id, false),
+            Frame::Data(it) => part_of(it.message, if it.message.is_reply() { Part::Reply } else { Part::Request }),
+            Frame::Resent(it) | Frame::Parity(it) => part_of(it.message, Part::Repair),
+            Frame::Poll { message, .. } => part_of(message, Part::Poll),
+            Frame::Status(it) => call(it.message.call(), it.message.is_reply(), Part::Status),
+            Frame::Close(id) => call(id, true, Part::Acknowledgement),
+            Frame::Received(id) | Frame::Gone(id) => call(id, false, Part::Acknowledgement),
             Frame::Spray { service } => Some(Subject::Spray(Service(service))),
             Frame::Hello(_) | Frame::Welcome(_) => Some(Subject::Link("greetings")),
             Frame::Claim(_) => Some(Subject::Link("claims")),

@@ -81,6 +81,7 @@ impl Trial<'_> {
         for (segment, now) in air {
             let in_window = now.since(&air_at_start[&segment]);
             figures.shuffled_bytes += in_window.coded + in_window.plain;
+            figures.queue_drops += world.network.traffic(segment).queue_drops;
             counts.air.insert(segment, now.since(&air_at_close[&segment]));
         }
         for ((now, at_close), at_start) in cpu.into_iter().zip(cpu_at_close).zip(cpu_at_start) {

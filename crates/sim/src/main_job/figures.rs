@@ -31,6 +31,8 @@ pub struct Figures {
     /// From the close to the final result, on the segment that had most of it.
     pub control_air: Duration,
     pub rows_air: Duration,
+    /// Frames that found a segment's queue full, in the whole run.
+    pub queue_drops: u64,
     /// Of all boxes.
     pub cpu_before_close: Duration,
     pub cpu_after_close: Duration,
@@ -77,6 +79,7 @@ impl fmt::Display for Figures {
         let [input, shuffled, again] = [self.input_bytes, self.shuffled_bytes, self.bytes_reduced_again].map(mb);
         writeln!(f, "input {input}, shuffled {shuffled}, reduced again {again}")?;
         writeln!(f, "busiest air after the close: control {}, rows {}", s(self.control_air), s(self.rows_air))?;
+        writeln!(f, "frames that full queues dropped {}", self.queue_drops)?;
         writeln!(f, "calls for rows between segments after the close {}", self.traffic.calls_for_far_rows())?;
         let [all, rest] = [true, false].map(|with_listings| mb(self.traffic.leader_bytes(with_listings)));
         writeln!(f, "the leader's bytes for the window {all}, without the log's entries and proposals {rest}")?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use xorcast_model::{NodeId, SegmentId};
 use xorcast_net::Class;
-use xorcast_net::sim::{Subject, Tapped};
+use xorcast_net::sim::{Part, Subject, Tapped};
 
 use super::topics::{Request, Topic};
 
@@ -15,6 +15,8 @@ use super::topics::{Request, Topic};
 const UNOPENED: Topic = Topic::Link("probes");
 /// A topic is shown if it has this share of some column.
 const SHOWN_SHARE: f64 = 0.01;
+
+const UPKEEP: [Part; 4] = [Part::Poll, Part::Status, Part::Acknowledgement, Part::Repair];
 
 /// With whether it is control.
 type Line = (Topic, bool);
@@ -40,6 +42,10 @@ struct Count {
     far_calls: u64,
     leader_after_close: u64,
     leader: u64,
+    /// On all segments, before the close too.
+    window: u64,
+    /// Of that, polls, statuses, acknowledgements and repairs.
+    upkeep: [u64; 4],
     first_and_last: Option<[Duration; 2]>,
 }
 
@@ -55,6 +61,10 @@ impl Traffic {
         let is_leaders = |(node, segment)| segment == frame.segment && (frame.from == node || frame.to == Some(node));
         let leaders_bytes = if self.leader.is_some_and(is_leaders) { frame.bytes } else { 0 };
         count.leader += leaders_bytes;
+        count.window += frame.bytes;
+        if let Subject::Call { part, .. } = frame.subject {
+            UPKEEP.iter().position(|&it| it == part).inspect(|&at| count.upkeep[at] += frame.bytes);
+        }
         let Some(at) = since_close else { return };
         count.leader_after_close += leaders_bytes;
         if let Subject::Call { opening: Some(_), .. } = frame.subject {
@@ -70,7 +80,7 @@ impl Traffic {
         match subject {
             Subject::Link(what) => Topic::Link(what),
             Subject::Spray(service) => Topic::Request(Request::of(service, &[])),
-            Subject::Call { caller, id, opening } => {
+            Subject::Call { caller, id, opening, .. } => {
                 let (calls, id) = (self.calls.entry(caller).or_default(), id as usize);
                 calls.resize(calls.len().max(id + 1), None);
                 opening.inspect(|&(service, request)| calls[id] = Some(Request::of(service, request)));
@@ -89,6 +99,8 @@ impl Traffic {
             count.far_calls += more.far_calls;
             count.leader_after_close += more.leader_after_close;
             count.leader += more.leader;
+            count.window += more.window;
+            count.upkeep = std::array::from_fn(|at| count.upkeep[at] + more.upkeep[at]);
             let spans = count.first_and_last.into_iter().chain(more.first_and_last);
             count.first_and_last = spans.reduce(|a, b| [a[0].min(b[0]), a[1].max(b[1])]);
         }
@@ -124,14 +136,18 @@ impl Account {
 
 impl fmt::Display for Account {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let columns = |it: &Count| [it.busiest, it.everywhere, it.leader_after_close, it.leader];
+        let columns = |it: &Count| [it.busiest, it.everywhere, it.leader_after_close, it.leader, it.window];
         let segment = format!("segment {}", self.busiest);
         for (is_control, heading) in [(true, "control, kB after the close"), (false, "bulk, kB after the close")] {
             write!(f, "{heading:30} {segment:>11} {:>11} {:>11}", "all", "leader")?;
-            writeln!(f, " {:>11} {:>8} {:>6} {:>6}", "(its window)", "calls", "first", "last")?;
+            write!(f, " {:>11} {:>11} {:>16}", "its window", "all, window", "poll/sta/ack/rep")?;
+            writeln!(f, " {:>8} {:>6} {:>6}", "calls", "first", "last")?;
             let lines = || self.lines.iter().filter(|((_, it), _)| *it == is_control);
-            let totals: [u64; 4] = std::array::from_fn(|at| lines().map(|it| columns(&it.1)[at]).sum());
-            let kb = |bytes: [u64; 4]| String::from_iter(bytes.map(|it| format!(" {:11}", it.div_ceil(1000))));
+            let totals: [u64; 5] = std::array::from_fn(|at| lines().map(|it| columns(&it.1)[at]).sum());
+            let kb = |bytes: [u64; 5]| String::from_iter(bytes.map(|it| format!(" {:11}", it.div_ceil(1000))));
+            let percent = |parts: [u64; 4], all: u64| {
+                String::from_iter(parts.map(|it| format!(" {:2}%", (100 * it / all.max(1)).min(99))))
+            };
             for ((topic, _), count) in lines() {
                 let shares = columns(count).into_iter().zip(totals).map(|(own, all)| own as f64 / all as f64);
                 if shares.into_iter().any(|it| it >= SHOWN_SHARE) {
@@ -139,14 +155,16 @@ impl fmt::Display for Account {
                         count.first_and_last.into_iter().flatten().map(|it| format!(" {:6.2}", it.as_secs_f64()));
                     writeln!(
                         f,
-                        "{topic:30}{} {:9}{}",
+                        "{topic:30}{} {} {:8}{}",
                         kb(columns(count)),
+                        percent(count.upkeep, count.window),
                         count.calls_after_close,
                         String::from_iter(times)
                     )?;
                 }
             }
-            writeln!(f, "{:30}{}", "in all", kb(totals))?;
+            let upkeep = std::array::from_fn(|at| lines().map(|it| it.1.upkeep[at]).sum());
+            writeln!(f, "{:30}{} {}", "in all", kb(totals), percent(upkeep, totals[4]))?;
         }
         Ok(())
     }
