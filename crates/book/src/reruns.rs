@@ -1,5 +1,6 @@
 //! A window keeps the query of its result. That query runs only on the tables and columns that it was written for.
 
+use std::borrow::Cow;
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +10,7 @@ use xorcast_input::{Position, Reading, Rule, WindowState};
 use xorcast_model::engine::OutputFormat;
 use xorcast_model::{Digest, Window};
 
-use crate::ranges::ALL_TIME;
+use crate::ranges::{ALL_TIME, Extent};
 use crate::{Job, RankedSchedule, Refusal, State, schedule_behind, window_after};
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -155,13 +156,22 @@ impl State {
             .collect()
     }
 
-    /// A job for each SQL and each set of columns of results that a schedule's kept results have, or soon will.
-    pub fn result_makers(&self, name: &str) -> Vec<Job> {
-        let running = self.running_jobs().filter(|job| job.schedule.as_deref() == Some(name));
-        let kept = self.kept_queries(name, |_, _| true).into_iter().map(|(job, _)| job);
+    /// A job for each SQL and each set of columns of results that the kept results in a table have, or soon will.
+    pub fn result_makers(&self, table: &str) -> Vec<Job> {
+        let Some((name, series)) = schedule_behind(table).and_then(|it| self.series.get_key_value(it)) else {
+            return Vec::new();
+        };
+        // A roll-up's jobs differ in their columns too, which a summary does not show.
+        let is_roll_up = series.tables.iter().any(|it| schedule_behind(it).is_some());
+        let kept = series
+            .kept_in(ALL_TIME)
+            .flat_map(|range| self.results_in(table, Extent { windows: &BTreeSet::new(), range: Some(&range) }))
+            .unique_by(|it| (it.result().query, is_roll_up.then_some(it.window)))
+            .map(|it| self.jobs.at(it.result().position));
+        let running = self.running_jobs().filter(|job| job.schedule.as_ref() == Some(name)).map(Cow::Borrowed);
         let shape =
-            |job: &Job| (job.sql.clone(), Vec::from_iter(job.pin.results.values().map(|it| it.columns.clone())));
-        kept.chain(running.cloned()).unique_by(shape).collect()
+            |job: &Cow<Job>| (job.sql.clone(), Vec::from_iter(job.pin.results.values().map(|it| it.columns.clone())));
+        kept.chain(running).unique_by(shape).map(Cow::into_owned).collect()
     }
 
     /// Those over a table that can run again. A schedule that was removed may be set again.

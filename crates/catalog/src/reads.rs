@@ -78,7 +78,7 @@ reads! {
     15 fn schedules() -> BTreeMap<String, Schedule> = |state| state.schedules();
     16 fn ranked_schedules() -> Vec<RankedSchedule> = |state| state.ranked_schedules();
     17 fn scheduled_queries(0 table: String) -> Vec<ScheduledQuery> = |state| state.scheduled_queries(&table);
-    170 fn result_makers(0 schedule: String) -> Vec<Job> = |state| state.result_makers(&schedule);
+    170 fn result_makers(0 table: String) -> Vec<Job> = |state| state.result_makers(&table);
     18 fn results(0 schedule: String, 1 through: Option<Window>, 2 only_final: bool, 3 limit: usize) -> Vec<Job> =
         |state| state.results(&schedule, through, only_final, limit);
     19 fn changes(0 schedule: String, 1 after: Cursor, 2 limit: usize) -> Result<Option<Changes>, Refusal> =

@@ -1,4 +1,4 @@
-//! The columns of `results.NAME` and `latest.NAME`, which are those of the schedule's present SQL.
+//! The columns of `results.NAME`, `latest.NAME` and `first.NAME`, which are those of the schedule's present SQL.
 
 use std::collections::BTreeMap;
 
@@ -62,9 +62,12 @@ impl Node {
             // SQL does not tell names apart by their letter case.
             let name = schedule.name.to_lowercase();
             if sql.contains(&name) && schedules.iter().filter(|it| it.name.to_lowercase() == name).count() == 1 {
-                match self.result_columns(schedule, schedules, query).await {
+                match self.columns_of_sql(schedule, schedules, query).await {
                     Ok(columns) => {
-                        offered.extend(prefixes.iter().map(|it| (format!("{it}{}", schedule.name), columns.clone())))
+                        for table in prefixes.iter().map(|it| format!("{it}{}", schedule.name)) {
+                            let columns = self.with_common_zones(&table, schedule, columns.clone()).await?;
+                            offered.insert(table, columns);
+                        }
                     }
                     // SQL that an earlier release accepted must not stop the queries that only have its name in a word.
                     Err(error) if error.kind == ErrorKind::Invalid && !names_results_of(&sql, &name) => {}
@@ -76,15 +79,19 @@ impl Node {
         Ok(offered)
     }
 
-    /// `tables` has all ordinary tables.
-    async fn result_columns(&self, of: &RankedSchedule, all: &[RankedSchedule], tables: &Query) -> Result<Vec<String>> {
-        let mut columns = self.columns_of_sql(of, all, tables).await?;
+    /// An instant keeps the zone of the present SQL only if every result in this table has it.
+    async fn with_common_zones(
+        &self,
+        table: &str,
+        of: &RankedSchedule,
+        mut columns: Vec<String>,
+    ) -> Result<Vec<String>> {
         if result_notes::has_instants(&columns) && self.catalog.rules().has(Rule::ZonesOfResults) {
             let is_present = |job: &Job| {
                 job.sql == of.schedule.sql
                     && job.pin.results.values().map(|it| &it.columns).eq(of.reach.results.values())
             };
-            for job in self.catalog.result_makers(of.name.clone(), self.deadline()).await? {
+            for job in self.catalog.result_makers(table.to_owned(), self.deadline()).await? {
                 if !is_present(&job) {
                     result_notes::allow_for(&mut columns, self.columns_of_job(&job).await?.as_deref());
                 }
@@ -98,6 +105,7 @@ impl Node {
         unless_invalid(self.columns_of_sql(of, all, &self.query("", of.schedule.format).await?).await)
     }
 
+    /// `tables` has all ordinary tables.
     pub(crate) async fn columns_of_sql(
         &self,
         of: &RankedSchedule,

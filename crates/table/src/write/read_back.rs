@@ -15,7 +15,7 @@ use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
 use bytes::Bytes;
 use itertools::Itertools;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use xorcast_model::engine::{EmptyCell, EngineError, OutputFormat, Result, ResultFile, RowNote, SHARE_COLUMN};
+use xorcast_model::engine::{EmptyCell, EngineError, NO_ZONE, OutputFormat, Result, ResultFile, RowNote, SHARE_COLUMN};
 
 use super::csv_records::Records;
 use super::{distinct_names, plain_type, text};
@@ -105,6 +105,10 @@ pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(Record
                 }
                 (name, None) if is_wanted(column) && file.dropped_columns.contains(&column) => {
                     return Err(unreadable(&format!("it has no column {name:?}; backfill the schedule that reads it")));
+                }
+                (name, Some(_)) if file.dropped_columns.contains(&column) && has_one_zone(field.data_type()) => {
+                    let problem = format!("column {name:?} may have another zone; backfill the schedule that reads it");
+                    return Err(unreadable(&problem));
                 }
                 (_, None) => new_null_array(field.data_type(), rows),
                 (name, Some(index)) => exact_cast(&arrays[index], name, field.data_type()).map_err(|problem| {
@@ -243,6 +247,10 @@ fn exact_cast(array: &ArrayRef, name: &str, to: &DataType) -> std::result::Resul
         _ => true,
     };
     if is_exact { Ok(result) } else { Err(format!("a value does not fit {}; backfill the window", type_name(to))) }
+}
+
+fn has_one_zone(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Timestamp(_, Some(zone)) if **zone != *NO_ZONE)
 }
 
 fn without_zero_fraction(number: &str) -> &str {

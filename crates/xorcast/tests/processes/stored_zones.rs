@@ -2,7 +2,7 @@
 
 use xorcast_model::Window;
 
-use crate::harness::Site;
+use crate::harness::{Site, eventually};
 
 /// Each window has a reading whose `t` is 00:30 on 1 July in Paris, and 07:30 in Tokyo.
 struct Zones {
@@ -51,6 +51,11 @@ impl Zones {
         ));
     }
 
+    fn backfill(&self, name: &str, index: i64) {
+        let (from, to) = (self.window(index), self.window(index + 1));
+        self.site.ok(&format!("schedule backfill --cluster c --name {name} --from {from} --to {to}"));
+    }
+
     /// The rows, or the refusal.
     fn ask(&self, sql: &str) -> String {
         let output = self.site.command("sql --cluster c --provisional").arg(sql).output().unwrap();
@@ -93,11 +98,34 @@ fn stored_instants_of_several_zones_have_no_day_until_they_are_backfilled() {
         assert!(refusal.contains("with AT TIME ZONE"), "{table}: {refusal}");
         assert_eq!(zones.ask(&format!("SELECT max((v AT TIME ZONE 'Europe/Paris')::DATE) FROM {table}")), "2026-07-01");
     }
-    zones.site.ok(&format!(
-        "schedule backfill --cluster c --name changed --from {} --to {}",
-        zones.first,
-        zones.window(1)
-    ));
+    zones.backfill("changed", 0);
     let days = || zones.ask("SELECT v::DATE FROM results.changed");
-    crate::harness::eventually("one zone", || days() == "2026-07-01 2026-07-01");
+    eventually("one zone", || days() == "2026-07-01 2026-07-01");
+    // No backfill changes what was first issued.
+    let refusal = zones.ask("SELECT v::DATE FROM first.changed");
+    assert!(refusal.contains("with AT TIME ZONE"), "{refusal}");
+    let both = "SELECT (f.v AT TIME ZONE 'Asia/Tokyo')::DATE, r.v::DATE FROM first.changed f \
+        JOIN results.changed r USING (window_start) ORDER BY window_start LIMIT 1";
+    assert_eq!(zones.ask(both), "2026-07-01,2026-07-01");
+}
+
+#[test]
+fn a_roll_up_that_kept_its_sql_while_the_zone_below_changed_has_no_day() {
+    let (zones, up) = (Zones::new(), "SELECT v, hour(v) AS h FROM results.below");
+    zones.set("below", &day_in("'Asia/Tokyo'"), "csv");
+    zones.set("up", up, "csv");
+    zones.load(1);
+    zones.wait("up", 1);
+    zones.site.ok("schedule remove --cluster c --name up");
+    zones.set("below", &day_in("'Europe/Paris'"), "csv");
+    [0, 1].into_iter().for_each(|index| zones.backfill("below", index));
+    eventually("one zone", || zones.ask("SELECT v::DATE FROM results.below") == "2026-07-01 2026-07-01");
+    zones.set("up", up, "csv");
+    zones.backfill("up", 0);
+    let rows = || zones.ask("SELECT v, h FROM results.up ORDER BY window_start");
+    eventually("the backfill", || rows().starts_with("2026-06-30T22:00:00Z,0"));
+    // The other window keeps its query, which must not read the new instants in the old zone.
+    assert_eq!(rows(), "2026-06-30T22:00:00Z,0 2026-06-30T15:00:00Z,0");
+    let refusal = zones.ask("SELECT v::DATE FROM results.up");
+    assert!(refusal.contains("with AT TIME ZONE"), "{refusal}");
 }
