@@ -25,6 +25,7 @@ use super::key::{Key, RowKey};
 use super::moments::{Moments, Statistic};
 use super::moving::{Moving, MovingCount, MovingDistinctCount, MovingFold};
 use super::ordered::{Collect, End, MovingEnd, Ordered, Packer, Wanted};
+use super::ridge::Ridge;
 use super::sum::Sum;
 use crate::narrow;
 
@@ -40,6 +41,7 @@ pub enum Kind {
         is_max: bool,
     },
     Statistic(Statistic),
+    Ridge,
     Median,
     /// `descending` is unknown until `simplify` has moved it here from the call's ORDER BY.
     Percentile {
@@ -173,10 +175,11 @@ impl Function {
             Kind::Sum { is_mean } => {
                 return self.once_if_distinct(Sum { is_mean, input: input.clone(), output, column }, args);
             }
-            Kind::Statistic(_) if args.is_distinct && args.exprs.len() > 1 => {
+            Kind::Statistic(_) | Kind::Ridge if args.is_distinct && args.exprs.len() > 1 => {
                 return plan_err!("{} does not take DISTINCT", self.name);
             }
             Kind::Statistic(statistic) => return self.once_if_distinct(Moments { statistic, column }, args),
+            Kind::Ridge => return Ok(Box::new(Ridge)),
             Kind::Median | Kind::Percentile { .. } => self.percentile(args)?,
         };
         if narrow::fits(input) {
@@ -313,6 +316,9 @@ impl AggregateUDFImpl for Function {
             (Kind::Sum { .. }, [value]) => vec![widest(value)],
             (Kind::Statistic(_), [value]) if is_single => vec![float(value)],
             (Kind::Statistic(_), [y, x]) if !is_single => vec![float(y), float(x)],
+            (Kind::Ridge, [y, DataType::List(input), penalty]) => {
+                vec![float(y), float(input.data_type()).map(|it| DataType::new_list(it, true)), float(penalty)]
+            }
             (Kind::Median, [value]) => vec![continuous(value).or(Some((*value).clone()))],
             (Kind::Percentile { interpolates: true, .. }, [value, share]) => vec![continuous(value), float(share)],
             (Kind::Percentile { .. }, [value, share]) => vec![Some((*value).clone()), float(share)],
@@ -328,6 +334,7 @@ impl AggregateUDFImpl for Function {
         match self.kind {
             Kind::Sum { is_mean: true } if matches!(args, [DataType::Duration(_)]) => Ok(args[0].clone()),
             Kind::Sum { is_mean: true } | Kind::Statistic(_) => Ok(DataType::Float64),
+            Kind::Ridge => Ok(DataType::Struct(Ridge::output_fields())),
             Kind::Ordered(ref call) => Ok(call.output.clone()),
             Kind::Median | Kind::Percentile { .. } => Ok(args[0].clone()),
             Kind::Count | Kind::Sum { .. } | Kind::Extreme { .. } => self.builtin()?.return_type(args),

@@ -12,6 +12,7 @@ mod moments;
 mod moving;
 mod ordered;
 mod phase;
+mod ridge;
 mod sum;
 
 use std::sync::Arc;
@@ -63,6 +64,7 @@ pub fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
         ("avg", Kind::Sum { is_mean: true }),
         ("min", Kind::Extreme { is_max: false }),
         ("max", Kind::Extreme { is_max: true }),
+        ("regr_ridge", Kind::Ridge),
         ("median", Kind::Median),
         ("percentile_cont", percentile(true)),
         ("percentile_disc", percentile(false)),
