@@ -26,6 +26,7 @@ mod batches;
 mod census;
 mod contents;
 mod coordinator;
+mod lag;
 mod output;
 mod passing;
 mod printing;

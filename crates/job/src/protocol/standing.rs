@@ -128,6 +128,11 @@ pub struct Task {
 }
 
 impl Task {
+    /// Whatever becomes of the coordinator, a later order finds the work done. Other schedules' rounds must be able to make way.
+    pub fn outlasts_its_order(&self) -> bool {
+        self.is_round && !self.is_background
+    }
+
     /// Tasks that agree in this give the same answer for the same rows. Whole results are stored under their job.
     pub fn question(&self) -> impl Serialize {
         (self.plan, self.reduce, self.is_round, (self.reduce == Reduce::Whole).then_some(self.job))
@@ -174,7 +179,7 @@ pub struct Briefing {
     pub lasts: Duration,
     /// See [`crate::Series::closes_in`].
     pub closes_in: Option<Duration>,
-    /// No box can have the charter yet.
+    /// The segment probably lacks the charter.
     pub is_first: bool,
     pub borrower: Option<Borrower>,
 }
@@ -274,6 +279,8 @@ pub struct Recall {
     pub wants_charter: bool,
     /// Only a neighbour has any of use.
     pub wants_layers: bool,
+    /// The box may itself be about to get the charter.
+    pub may_wait: bool,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -299,6 +306,8 @@ pub struct Ask {
     pub known: Contents,
     /// With the new layers' rows for this crew, if they are few.
     pub crew: Option<u16>,
+    /// It is asked only once, so a box that has yet to hear of that input holds it for longer.
+    pub is_round: bool,
 }
 
 /// The layers of `base` and these make up `whole`.
@@ -330,6 +339,8 @@ pub struct Bring {
     /// What the answers of all segments should take.
     pub airtime: Duration,
     pub is_urgent: bool,
+    /// It goes on without a segment that lags.
+    pub is_round: bool,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -178,6 +178,13 @@ impl StageState {
         super::spawn_until(self.stop.clone(), work);
     }
 
+    /// The work goes on if its future is dropped. `None` if the stage stops first.
+    pub async fn detach<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Option<T> {
+        let (tell, told) = oneshot::channel();
+        self.spawn(async move { tell.send(work.await) });
+        told.await.ok()
+    }
+
     /// The standing stage that it is a layer of.
     pub fn charter(&self) -> Option<CharterId> {
         self.spec.standing?.charter

@@ -1,7 +1,10 @@
 //! Jobs that build on rounds over an input that grows.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::FutureExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -597,11 +600,7 @@ async fn a_row_that_fails_the_lenders_map_does_not_fail_the_borrower() {
     for node in open.cluster.network.grid().nodes() {
         open.cluster.network.intercept(node, |service, handler| {
             let failed = failed.clone();
-            if service.0 == 26 {
-                std::sync::Arc::new(move |_, _| Box::pin(std::future::ready(failed.clone())))
-            } else {
-                handler
-            }
+            if service.0 == 26 { Arc::new(move |_, _| Box::pin(std::future::ready(failed.clone()))) } else { handler }
         });
     }
     assert_eq!(counted(&open.cluster.run("combine").await, "reused"), 0);
@@ -626,6 +625,70 @@ async fn a_segment_that_does_not_get_its_order_holds_up_no_other() {
     };
     tokio::join!(mend, run);
     assert!(began.elapsed() < Duration::from_secs(12), "{:?}", began.elapsed());
+    open.job().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_round_goes_on_when_its_coordinator_drops_it() {
+    let mut open = Open::wide().await;
+    open.cluster.network.set_round_trip_between_segments(Duration::from_millis(100));
+    // The orders have come, and no rows have crossed.
+    timeout(Duration::from_millis(80), open.try_round()).await.unwrap_err();
+    sleep(Duration::from_secs(5)).await;
+    let stats = open.job().await;
+    assert_eq!(["results_reduced", "cross_segment"].map(|name| counted(&stats, name)), [0; 2], "{stats:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_lags_holds_up_no_others_round_and_its_rows_are_not_lost() {
+    for slow_service in [26, 30] {
+        let mut open = Open::wide().await;
+        let (is_slow, updates) = (Arc::new(AtomicBool::new(true)), Arc::new(AtomicUsize::new(0)));
+        for node in (0..30).map(NodeId) {
+            open.cluster.network.intercept(node, |service, handler| {
+                let (is_slow, updates) = (is_slow.clone(), updates.clone());
+                Arc::new(move |from, request| {
+                    updates.fetch_add(usize::from(service.0 == 45 && node.0 < 24), Relaxed);
+                    let lags = service.0 == slow_service && node.0 >= 24 && is_slow.load(Relaxed);
+                    let handler = handler.clone();
+                    Box::pin(sleep(Duration::from_secs(30) * u32::from(lags)).then(move |()| handler(from, request)))
+                })
+            });
+        }
+        let began = Instant::now();
+        open.round().await;
+        assert!(began.elapsed() < Duration::from_secs(10), "{slow_service}: {:?}", began.elapsed());
+        assert!(updates.load(Relaxed) >= 4, "the other cells have reduced");
+        is_slow.store(false, Relaxed);
+        sleep(Duration::from_secs(30)).await;
+        let stats = open.job().await;
+        assert_eq!(counted(&stats, "cross_segment") == 0, slow_service == 30, "{stats:#?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_charter_leaves_the_coordinator_only_three_times() {
+    let mut open = Open::start(Setup { segments: 16, per_segment: 4, s: 1, rows_per_box: 200, ..WIDE }, "group").await;
+    let recalls = Arc::new(AtomicUsize::new(0));
+    open.cluster.network.intercept(NodeId(0), |service, handler| {
+        let recalls = recalls.clone();
+        Arc::new(move |from, request| {
+            recalls.fetch_add(usize::from(service.0 == 28), Relaxed);
+            handler(from, request)
+        })
+    });
+    open.round().await;
+    assert_eq!(recalls.load(Relaxed), 3);
+    open.job().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_round_takes_no_more_calls_between_segments_than_a_prompt_one() {
+    let mut open = Open::wide().await;
+    open.deliver((0..12).flat_map(|_| 0..30), 300).await;
+    let calls = open.cluster.calls_across();
+    open.round().await;
+    assert_eq!(calls.lock().iter().filter(|it| [30, 31, 54].contains(it)).count(), 5 * 4);
     open.job().await;
 }
 

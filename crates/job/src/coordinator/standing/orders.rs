@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::FutureExt;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use xorcast_model::engine::TokenRange;
 use xorcast_model::{NodeId, SegmentId, wire};
@@ -12,11 +14,12 @@ use super::led::LedStage;
 use super::sources::{Sources, names_of};
 use super::spreading::Located;
 use crate::Series;
-use crate::attempts::{Attempt, Finish, Race, delegation};
+use crate::attempts::{Attempt, Race, delegation};
 use crate::batches::rendezvous;
 use crate::contents::Contents;
 use crate::coordinator::ledger::Kept;
 use crate::coordinator::{Phase, Run, prepare};
+use crate::lag::until_rest_lag;
 use crate::protocol::*;
 
 /// With more new input for each box, slow pings alone decide nothing.
@@ -61,6 +64,14 @@ pub struct Reaped {
     pub share_bytes: Vec<u64>,
     pub are_too_large: bool,
     pub has_failed: bool,
+    /// They are still at work on the round.
+    pub some_lag: bool,
+}
+
+struct Passed {
+    /// For each order.
+    done: Vec<Option<(NodeId, Box<Done>)>>,
+    some_lag: bool,
 }
 
 /// One order.
@@ -119,15 +130,15 @@ impl Run<'_> {
                 break;
             }
             let works = allot(open.into_iter(), &input, &hosts);
-            let Some(done) = self.pass(led, (sources, &input), &call, &works, is_repeat).await? else { continue };
+            let Some(Passed { done, some_lag }) = self.pass(led, (sources, &input), &call, &works, is_repeat).await?
+            else {
+                continue;
+            };
             for (work, (delegate, done)) in works.iter().zip(done).filter_map(|(work, done)| Some((work, done?))) {
                 let Done { reused_bytes, load, mut crew } = *done;
                 reaped.load = reaped.load + load + Load { sent_bytes: crew.traffic.repaired, delivered_bytes: 0 };
                 self.timeline.add_bytes("reused", if is_repeat { 0 } else { reused_bytes });
                 self.note_work(load, &mut crew);
-                if let Some(entries) = sources.0.get(&work.segment).filter(|_| work.has_listing && !call.is_as_told) {
-                    led.told.lock().insert(work.segment, names_of(entries));
-                }
                 answers.extend(work.crew.map(|number| (number, (delegate, crew))));
             }
             if !call.is_as_told && call.borrower.is_none() {
@@ -139,6 +150,10 @@ impl Run<'_> {
                 reaped.are_too_large = true;
                 call.reduce = if self.is_round { call.reduce } else { Reduce::Whole };
             }
+            if some_lag {
+                reaped.some_lag = true;
+                break;
+            }
             // Another segment may have the route that this one lacks.
             let is_able = |crew: u16| {
                 answers.get(&crew).is_some_and(|it| !it.1.fates.iter().all(|it| matches!(it, Fate::Failed)))
@@ -146,8 +161,9 @@ impl Run<'_> {
             let able = BTreeSet::from_iter(works.iter().filter(|it| it.crew.is_some_and(is_able)).map(|it| it.segment));
             hosts = if able.is_empty() { hosts } else { able };
         }
-        reaped.has_failed =
-            answers.len() < crews.len() || answers.values().any(|it| !is_finished(&it.1, self.is_round));
+        reaped.has_failed = answers.len() < crews.len() && !reaped.some_lag
+            || answers.values().any(|it| !is_finished(&it.1, self.is_round));
+        let answered = answers.len().max(1) as u64;
         for (crew, (delegate, Reduced { fates, bytes, bundle, content, .. })) in answers {
             let mut ranges = Vec::new();
             for (share, fate) in crews[usize::from(crew)].shares.iter().zip(fates) {
@@ -166,6 +182,8 @@ impl Run<'_> {
             let located = |summary| Located { summary, delegate, members, content, ranges: ranges.clone() };
             reaped.bundles.extend(bundle.filter(|_| !ranges.is_empty()).map(located));
         }
+        // Those that lag have their part too.
+        reaped.result_bytes = reaped.result_bytes * crews.len() as u64 / answered;
         Ok(reaped)
     }
 
@@ -186,7 +204,7 @@ impl Run<'_> {
         call: &Call,
         works: &[Work],
         is_repeat: bool,
-    ) -> Outcome<Option<Vec<Option<(NodeId, Box<Done>)>>>> {
+    ) -> Outcome<Option<Passed>> {
         let (link, grid, standing) = (&self.env.link, self.env.link.grid(), &led.standing);
         let firsts = || works.iter().filter_map(|it| grid.nodes_on(it.segment).next());
         [self.job.key, standing.id].into_iter().for_each(|key| self.worker.registry.touch(key, firsts()));
@@ -213,7 +231,7 @@ impl Run<'_> {
         let closes_in =
             call.closes_at.filter(|_| !task.is_background).map(|at| at.saturating_duration_since(Instant::now()));
         let briefing =
-            Briefing { notes, lasts: call.lasts, closes_in, is_first: is_new, borrower: call.borrower.clone() };
+            |is_first| Briefing { notes, lasts: call.lasts, closes_in, is_first, borrower: call.borrower.clone() };
         standing.keep_for(call.lasts);
 
         let listing = |segment: SegmentId, is_whole: bool| {
@@ -221,7 +239,7 @@ impl Run<'_> {
             let (all, new) = (sources.0.get(&segment).filter(|_| !call.is_as_told), new.0.get(&segment));
             let (base, added) = match (told, all.zip(new)) {
                 (_, None) => (input[&segment], &Manifest::new()),
-                (_, Some((all, _))) if is_whole || is_new => (Contents::default(), all),
+                (_, Some((all, _))) if is_whole || is_new && told.is_none() => (Contents::default(), all),
                 (Some(told), Some((_, new))) if told + new.iter().map(Entry::contents).sum() == input[&segment] => {
                     (told, new)
                 }
@@ -231,14 +249,22 @@ impl Run<'_> {
             };
             Listing { base, added: wire::encode_compressed(added) }
         };
+        let delegates =
+            Vec::from_iter(works.iter().map(|it| delegation(link, &Vec::from_iter(grid.nodes_on(it.segment)))));
+        let done = watch::Sender::new(Vec::from_iter(works.iter().map(|_| None)));
         let give = async |Attempt { work, node }| {
             let Work { segment, crew, has_listing } = works[work];
+            let is_first = is_new && !led.told.lock().contains_key(&segment);
             for is_whole in [is_repeat, true] {
                 let (listing, input, briefing) =
-                    (has_listing.then(|| listing(segment, is_whole)), input.clone(), briefing.clone());
+                    (has_listing.then(|| listing(segment, is_whole)), input.clone(), briefing(is_first));
                 let order = Order { task, input, crew, listing, terms, briefing };
-                if let Answer::Done(done) = super::call(link, node, order.class(), &order).await? {
-                    return Ok(done);
+                if let Answer::Done(answer) = super::call(link, node, order.class(), &order).await? {
+                    if let Some(entries) = sources.0.get(&segment).filter(|_| has_listing && !call.is_as_told) {
+                        led.told.lock().insert(segment, names_of(entries));
+                    }
+                    done.send_modify(|done| _ = done[work].get_or_insert((node, answer)));
+                    return Ok(());
                 }
             }
             Err(Failure::of_box("the segment does not know its input"))
@@ -256,13 +282,15 @@ impl Run<'_> {
                 sleep(LOOK_INTERVAL).await;
             }
         };
-        let delegates = works.iter().map(|it| delegation(link, &Vec::from_iter(grid.nodes_on(it.segment)))).collect();
+        let mut answered = done.subscribe();
+        let half = answered.wait_for(|done| 2 * done.iter().flatten().count() >= works.len()).map(drop);
         let finish = tokio::select! { biased;
-            finish = Race::in_turn(link, delegates, task.is_urgent).run(|attempt, _| ask(attempt)) => finish?,
-            () = called_off => return Ok(None),
+            finish = Race::in_turn(link, delegates, task.is_urgent).run(|attempt, _| ask(attempt)) => Some(finish?),
+            () = until_rest_lag(link, half), if task.outlasts_its_order() => None,
+            () = called_off, if !task.outlasts_its_order() => return Ok(None),
         };
-        let Finish { done, mishaps } = finish;
-        self.timeline.note_mishaps(&grid, mishaps, "delegates_moved");
-        Ok(Some(done))
+        let some_lag = finish.is_none();
+        self.timeline.note_mishaps(&grid, finish.map(|it| it.mishaps).unwrap_or_default(), "delegates_moved");
+        Ok(Some(Passed { done: done.send_replace(Vec::new()), some_lag }))
     }
 }

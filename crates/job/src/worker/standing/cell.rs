@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::future::try_join;
+use futures::future::{OptionFuture, try_join};
 use xorcast_model::engine::Slots;
 use xorcast_model::{Digest, NodeId, Shuffle, wire};
 use xorcast_net::Class;
@@ -23,18 +23,39 @@ use crate::worker::{Shared, delegate};
 const FRESH_OBJECTS_PER_MEMBER: usize = 2;
 /// With more for each member, one that is left out of a wave would cost seconds of air.
 const SMALL_WAVE_BYTES_MAX: u64 = 3 << 20;
+/// Each segment passes a new charter on to so many. It names every key, and would take one segment's air for seconds.
+const FOLLOWERS: usize = 3;
 
 pub async fn serve(worker: Arc<Shared>, coordinator: NodeId, order: Order) -> Outcome<Answer> {
     let informants = delegation(&worker.env.link, &worker.neighbours()?).neighbours;
     let keepers = if order.briefing.is_first { Vec::new() } else { informants.clone() };
     let standing = match worker.standing_from(order.task.charter, keepers).await {
         Ok(standing) => standing,
-        Err(_) => worker.standing(order.task.charter, coordinator).await?,
+        Err(_) => {
+            worker
+                .standing_from(
+                    order.task.charter,
+                    forerunner(&worker, &order).into_iter().chain([coordinator]).collect(),
+                )
+                .await?
+        }
     };
+    let (planner, task) = (standing.planner.clone(), order.task);
+    let work = carry_out(worker, standing, order, informants);
     // The other segments drop the charter too, and would never answer.
-    let stop = standing.planner.stop.clone();
-    let answer = stop.run_until_cancelled(carry_out(worker, standing, order, informants)).await;
+    let answer = match task.outlasts_its_order() {
+        true => planner.detach(work).await,
+        false => planner.stop.run_until_cancelled(work).await,
+    };
     answer.unwrap_or_else(|| Err(Failure::of_box("the stage's charter has been given up")))
+}
+
+/// The delegate that passes a new charter on to this one. The first few have it from the coordinator.
+fn forerunner(worker: &Shared, order: &Order) -> Option<NodeId> {
+    let (link, own) = (&worker.env.link, worker.segment().ok().filter(|_| order.briefing.is_first)?);
+    let place = (order.input.keys().position(|&it| it == own)? / FOLLOWERS).checked_sub(1)?;
+    let boxes = Vec::from_iter(link.grid().nodes_on(*order.input.keys().nth(place)?));
+    (!boxes.is_empty()).then(|| delegation(link, &boxes).owner)
 }
 
 async fn carry_out(
@@ -76,21 +97,32 @@ async fn carry_out(
     worker.see_out(replies);
 
     let Some(crew) = *crew else { return Ok(Answer::Done(Box::new(done))) };
+    let orders_since = standing.note_order(task, crew);
     if terms.is_ahead {
         return work_ahead(&worker, &standing, task, crew).await.map(|()| Answer::Done(Box::new(done)));
     }
     // A box that has no part in a wave would pull all its rows.
     let task = &Task { is_urgent: task.is_urgent && unshuffled.is_empty(), ..*task };
-    let (question, mut brought) = (question(task, crew, input), Brought::default());
-    if !bundles::are_current(&worker, task, crew, input) {
-        let wanted = Vec::from_iter(input.iter().map(|(&segment, &whole)| (segment, Some(whole))));
-        let shuffling = shuffle(&worker, &standing, task, crew, unshuffled, terms.shuffle);
-        (done.load, brought) =
-            try_join(shuffling, exchange::import(&worker, &standing, crew, wanted, task.is_urgent)).await?;
+    let _turn = OptionFuture::from(task.outlasts_its_order().then(|| standing.rounds.take(crew))).await;
+    // Of the rounds that have waited, the newest does the work of all. One that has begun makes way only for a job.
+    let is_outdated = orders_since().rounds > 0;
+    let is_needless = || task.is_round && (is_outdated || orders_since().jobs > 0);
+    let mut brought = Brought { input: input.clone(), bytes: 0 };
+    if !bundles::are_current(&worker, task, crew, input) && !is_needless() {
+        let layers = unshuffled.into_iter().take_while(|_| !is_needless());
+        let shuffling = shuffle(&worker, &standing, task, crew, layers, terms.shuffle);
+        (done.load, brought) = try_join(shuffling, exchange::take_in(&worker, &standing, task, crew, input)).await?;
     }
-    done.crew =
-        standing.reduces.to(question).get_or_try_init(|| reduce(&worker, &standing, task, crew, input)).await?.clone();
+    if is_needless() {
+        return Ok(Answer::Done(Box::new(done)));
+    }
+    let question = question(task, crew, &brought.input);
+    let reducing = || reduce(&worker, &standing, task, crew, &brought.input);
+    done.crew = standing.reduces.to(question).get_or_try_init(reducing).await?.clone();
     standing.reduces.forget(question);
+    if brought.input != *input {
+        done.crew.fates.iter_mut().filter(|it| matches!(it, Fate::Bundled)).for_each(|it| *it = Fate::Unfinished);
+    }
     done.crew.traffic.pulled_across += brought.bytes;
     done.crew.content.take_if(|content| content.len() as u64 > terms.returned_bytes_max);
     Ok(Answer::Done(Box::new(done)))
@@ -99,7 +131,8 @@ async fn carry_out(
 /// Takes in what each segment says is its last layer, and reduces. If the job pins just that, it finds the answer here.
 async fn work_ahead(worker: &Arc<Shared>, standing: &Standing, task: &Task, crew: u16) -> Outcome<()> {
     let Some(before) = worker.caches.bundles.latest_input(standing.id, crew) else { return Ok(()) };
-    let brought = exchange::import(worker, standing, crew, before.keys().map(|&it| (it, None)).collect(), true).await?;
+    let wanted = before.keys().map(|&it| (it, None)).collect();
+    let brought = exchange::import(worker, standing, &Task { is_urgent: true, ..*task }, crew, wanted).await?;
     let (last, finality) = { (standing.layerings.borrow().last.clone(), standing.layerings.borrow().finality) };
     let last_of = |segment| Some((segment, *brought.input.get(&segment).or(last.get(&segment))?));
     let Some(input) =
@@ -194,11 +227,15 @@ async fn shuffle(
     standing: &Arc<Standing>,
     task: &Task,
     crew: u16,
-    layers: Vec<Arc<OwnLayer>>,
+    layers: impl Iterator<Item = Arc<OwnLayer>>,
     shuffle: Shuffle,
 ) -> Outcome<Load> {
     let (link, owners, mut load) = (&worker.env.link, owners(worker, standing, task, crew)?, Load::default());
     for layer in layers {
+        // An earlier round may have seen to it meanwhile.
+        if standing.layerings.borrow().has_had_wave(layer.name) {
+            continue;
+        }
         let stage = worker.layer_stage(&layer).await?;
         let Some((cell, outline)) = (0..).zip(&stage.spec.cells).find(|it| it.1.input_bytes > 0) else { continue };
         let is_large = layer.bytes > SMALL_WAVE_BYTES_MAX * outline.cell.members.len() as u64;

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, pending, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
@@ -18,12 +18,13 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use xorcast_model::{JobError, NodeId, SegmentId};
 use xorcast_net::Class;
 
-use super::layers::{Layering, Layerings};
+use super::layers::{Layering, Layerings, OwnLayer};
 use super::parcels::Parcel;
 use super::rows;
 use super::state::Standing;
 use crate::attempts::{Assignment, Attempt, Race, Tolerance, ask_segment, delegation};
 use crate::contents::{Contents, difference};
+use crate::lag::until_rest_lag;
 use crate::protocol::*;
 use crate::worker::Shared;
 use crate::worker::imports::until_most_have;
@@ -39,26 +40,35 @@ const TOLERANCE: Tolerance = Tolerance { factor: 3.0, grace: Duration::from_secs
 const PING_DELAY_MIN: Duration = Duration::from_millis(50);
 /// A box that has yet to hear of an input holds the question so long. Then another is asked.
 const HOLD: Duration = Duration::from_millis(250);
-const CHARTER_WAIT: Duration = Duration::from_millis(50);
+/// Every segment asks every other, so to ask often would fill the air of one that is late with its order.
+const ROUND_PATIENCE: Duration = Duration::from_secs(5);
 /// Before a box is pinged, unless a result waits.
 pub const PATIENCE: Duration = Duration::from_secs(1);
 /// As much goes out as comes in, and what comes in is multicast.
 const AIRTIME_PER_BYTE: u32 = 3;
 
-/// The layers of this segment's input, if they are announced soon.
-async fn announced(standing: &Standing, segment: SegmentId, wanted: Option<Contents>) -> Option<(Contents, Layering)> {
+/// The layers of this segment's input, if they are announced soon, or within the `patience` while the window is open.
+async fn announced(
+    standing: &Standing,
+    segment: SegmentId,
+    wanted: Option<Contents>,
+    patience: Duration,
+) -> Option<(Contents, Layering)> {
     let find = |known: &Layerings| {
         let whole = wanted.or_else(|| known.last.get(&segment).copied())?;
         known.own_layering(segment, whole).and(known.get(segment, whole)).map(|layers| (whole, layers))
     };
     let mut known = standing.layerings.subscribe();
+    _ = timeout(patience, known.wait_for(|it| it.finality != Finality::Open || find(it).is_some()).map(drop)).await;
     find(&*timeout(HOLD, known.wait_for(|it| find(it).is_some())).await.ok()?.ok()?)
 }
 
-pub async fn answer(worker: Arc<Shared>, Ask { charter, wanted, known, crew }: Ask) -> Outcome<Option<Delivery>> {
-    let Ok(standing) = worker.standings.get(charter) else { return sleep(CHARTER_WAIT).map(|()| Ok(None)).await };
+pub async fn answer(worker: Arc<Shared>, request: Ask) -> Outcome<Option<Delivery>> {
+    let Ask { charter, wanted, known, crew, is_round } = request;
+    let patience = ROUND_PATIENCE.mul_f64(worker.env.link.slowness()) * u32::from(is_round);
+    let Ok(standing) = worker.standings.get_within(charter, patience + HOLD).await else { return Ok(None) };
     let segment = worker.segment()?;
-    let Some((whole, layering)) = announced(&standing, segment, wanted).await else { return Ok(None) };
+    let Some((whole, layering)) = announced(&standing, segment, wanted, patience).await else { return Ok(None) };
     let before = standing.layerings.borrow().get(segment, known);
     let (removed, added) = difference(before.as_deref().unwrap_or_default(), &layering);
     let (base, names) = match before.is_some() && removed.is_empty() {
@@ -66,7 +76,7 @@ pub async fn answer(worker: Arc<Shared>, Ask { charter, wanted, known, crew }: A
         false => (Contents::default(), layering.to_vec()),
     };
     let added = Vec::from_iter(added.into_iter().dedup().filter_map(|name| standing.layerings.borrow().own(name)));
-    let bytes: u64 = added.iter().map(|layer| layer.bytes).sum();
+    let bytes = bytes_of_one_delivery(&added, worker.env.link.grid().nodes_on(segment).count());
     let crew = crew.map(|crew| standing.crew(crew)).transpose()?.filter(|crew| rows_come_along(&standing, crew, bytes));
     let cut =
         crew.iter().flat_map(|crew| added.iter().map(|layer| rows::for_crew(&worker, &standing, layer, &crew.shares)));
@@ -85,6 +95,12 @@ pub async fn answer(worker: Arc<Shared>, Ask { charter, wanted, known, crew }: A
         base,
         layers: names.into_iter().map(delivered).collect(),
     }))
+}
+
+/// Of one file from each box. A late round has many, and must not turn into a pull by every owner from every segment.
+fn bytes_of_one_delivery(layers: &[Arc<OwnLayer>], boxes: usize) -> u64 {
+    let (bytes, objects) = layers.iter().fold((0, 0), |sum, it| (sum.0 + it.bytes, sum.1 + it.objects.len()));
+    bytes * boxes as u64 / objects.max(boxes).max(1) as u64
 }
 
 /// Of so much of another segment's input, about this much is for the crew.
@@ -106,11 +122,12 @@ pub async fn layering(worker: &Shared, standing: &Standing, segment: SegmentId, 
         return Ok(layering);
     }
     if segment == worker.segment()?
-        && let Some((_, layering)) = announced(standing, segment, Some(wanted)).await
+        && let Some((_, layering)) = announced(standing, segment, Some(wanted), Duration::ZERO).await
     {
         return Ok(layering);
     }
-    let ask = Ask { charter: standing.id, wanted: Some(wanted), known: Contents::default(), crew: None };
+    let ask =
+        Ask { charter: standing.id, wanted: Some(wanted), known: Contents::default(), crew: None, is_round: false };
     let (_, delivery) = ask_segment(&worker.env.link, segment, &ask, || sleep(HOLD), |it| it).await?;
     keep(worker, standing, None, vec![delivery]).await?;
     known().ok_or_else(|| Failure::of_box("a segment's layers do not add up to its input"))
@@ -122,15 +139,45 @@ fn has(known: &Layerings, crew: u16, (segment, wanted): (SegmentId, Option<Conte
     wanted.filter(|wanted| known.delivered.get(&(crew, segment)) == Some(wanted))
 }
 
+/// Has the other segments' layers brought, and gives the input to reduce. A round goes on without those that lag, and takes
+/// what it had of them. Theirs keep coming, for the next.
+pub async fn take_in(
+    worker: &Arc<Shared>,
+    standing: &Arc<Standing>,
+    &task: &Task,
+    crew: u16,
+    input: &Input,
+) -> Outcome<Brought> {
+    let (own, wanted) = (worker.segment()?, Vec::from_iter(input.iter().map(|(&segment, &it)| (segment, Some(it)))));
+    if !task.outlasts_its_order() {
+        return Ok(Brought { input: input.clone(), ..import(worker, standing, &task, crew, wanted).await? });
+    }
+    let is_lacking = |known: &Layerings, it| has(known, crew, it).is_none() && it.0 != own;
+    let lacking = |known: &Layerings| wanted.iter().filter(|&&it| is_lacking(known, it)).count();
+    let (mut known, half) = (standing.layerings.subscribe(), lacking(&standing.layerings.borrow()).div_ceil(2));
+    let (importer, kept, all) = (worker.clone(), standing.clone(), wanted.clone());
+    let brought = tokio::select! { biased;
+        brought = standing.planner.detach(async move { import(&importer, &kept, &task, crew, all).await }) => brought,
+        () = until_rest_lag(&worker.env.link, known.wait_for(|it| lacking(it) <= half).map(drop)) => None,
+    };
+    let (brought, known) = (brought.transpose()?.unwrap_or_default(), standing.layerings.borrow());
+    let taken = |(&segment, &whole): (&SegmentId, &Contents)| {
+        let had = brought.input.get(&segment).or(known.delivered.get(&(crew, segment))).copied();
+        Some((segment, if segment == own { whole } else { had? }))
+    };
+    Ok(Brought { input: input.iter().filter_map(taken).collect(), bytes: brought.bytes })
+}
+
 /// The delegate's part. A segment always goes to the same member, which then asks it once for any number of orders.
 pub async fn import(
     worker: &Shared,
     standing: &Standing,
+    task: &Task,
     crew: u16,
     mut wanted: Vec<(SegmentId, Option<Contents>)>,
-    is_urgent: bool,
 ) -> Outcome<Brought> {
     let (link, own, shares) = (&worker.env.link, worker.segment()?, standing.crew(crew)?);
+    let (is_urgent, is_round) = (task.is_urgent, task.outlasts_its_order());
     let own_bytes = {
         let known = standing.layerings.borrow();
         wanted.retain(|&it| it.0 != own && has(&known, crew, it).is_none());
@@ -149,12 +196,13 @@ pub async fn import(
     let assignments =
         parts.keys().map(|&owner| Assignment { owner, neighbours: neighbours.clone(), bytes: 0 }).collect();
     let parts = Vec::from_iter(parts.into_values());
-    // A segment that is late with its last files makes no importer late.
-    let tolerance = if parts.iter().flatten().any(|it| it.1.is_none()) { Tolerance::ENDLESS } else { TOLERANCE };
+    // A segment that is late with its order or its last files makes no importer late.
+    let tolerance =
+        if is_round || parts.iter().flatten().any(|it| it.1.is_none()) { Tolerance::ENDLESS } else { TOLERANCE };
     let race = Race { link, assignments, has_stand_ins: true, tolerance, pings: is_urgent, is_input_alike: true };
     let ask = |Attempt { work, node }, _: &_| {
         let (charter, wanted, airtime) = (standing.id, parts[work].clone(), airtime * AIRTIME_PER_BYTE);
-        let request = Bring { charter, crew, wanted, airtime, is_urgent };
+        let request = Bring { charter, crew, wanted, airtime, is_urgent, is_round };
         async move { call(link, node, Class::Control, &request).await }
     };
     let all = Vec::from_iter(race.run(ask).await?.done.into_iter().flatten().map(|(_, brought)| brought));
@@ -162,14 +210,18 @@ pub async fn import(
 }
 
 pub async fn bring(worker: Arc<Shared>, delegate: NodeId, request: Bring) -> Outcome<Brought> {
-    let Bring { charter, crew, wanted, airtime, is_urgent } = request;
+    let Bring { charter, crew, mut wanted, airtime, is_urgent, is_round } = request;
     let (standing, link) = (worker.standing(charter, delegate).await?, &worker.env.link);
+    // Rounds would queue up behind a segment that lags.
+    wanted.retain(|it| !is_round || !standing.asking.is_taken(&(crew, it.0)));
     let (left, due_at) =
         (watch::Sender::new(wanted.len()), Instant::now() + airtime + PATIENCE * u32::from(!is_urgent));
     // Pings would delay the rows until their senders seemed late. So those get their time first.
     let is_due = |may_be_held: bool| {
         let (mut left, half) = (left.subscribe(), wanted.len() / 2);
         async move {
+            // A round has time, and a second answer would only add to the load that makes the first one late.
+            OptionFuture::from(is_round.then(pending::<()>)).await;
             sleep(HOLD * u32::from(may_be_held) + PING_DELAY_MIN).await;
             drop(timeout_at(due_at, left.wait_for(|&left| is_urgent && left <= half).map(drop)).await);
         }
@@ -179,18 +231,19 @@ pub async fn bring(worker: Arc<Shared>, delegate: NodeId, request: Bring) -> Out
     let is_named = wanted.iter().any(|it| it.1.is_some());
     let named_before = standing.named_brings.fetch_add(is_named.into(), Relaxed);
     let must_make_way = || !is_named && standing.named_brings.load(Relaxed) != named_before;
-    let accept = |reply: Option<Delivery>| (reply.is_some() || must_make_way()).then_some(reply);
+    let accept = |reply: Option<Delivery>| (reply.is_some() || is_round || must_make_way()).then_some(reply);
     let fetch = async |&(segment, wanted): &(SegmentId, Option<Contents>)| {
         let turn = standing.asking.take((crew, segment)).await;
         let known = standing.layerings.borrow().delivered.get(&(crew, segment)).copied().unwrap_or_default();
         let (ask, had) = (
-            Ask { charter, wanted, known, crew: Some(crew) },
+            Ask { charter, wanted, known, crew: Some(crew), is_round },
             has(&standing.layerings.borrow(), crew, (segment, wanted)),
         );
         let answer = match had {
             Some(whole) => Ok((whole, None)),
             None => ask_segment(link, segment, &ask, || is_due(wanted.is_none()), accept).await.and_then(|(_, it)| {
-                it.map(|it| (it.whole, Some(it))).ok_or_else(|| Failure::of_box("the segment has no last layer yet"))
+                it.map(|it| (it.whole, Some(it)))
+                    .ok_or_else(|| Failure::of_box("the segment has not cut that layer yet"))
             }),
         };
         left.send_modify(|left| *left -= 1);

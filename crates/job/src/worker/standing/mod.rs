@@ -85,7 +85,7 @@ impl Caches {
 pub(super) fn serve(shared: &Arc<Shared>) {
     shared.serve(cell::serve);
     shared.serve(state::hear);
-    shared.serve(async |worker: Arc<Shared>, _, request| state::recall(&worker, request));
+    shared.serve(async |worker: Arc<Shared>, _, request| state::recall(&worker, request).await);
     shared.serve(async |worker: Arc<Shared>, _, WhichCharters(series)| {
         Ok(worker.standings.of_series(series).iter().map(|it| it.id).collect())
     });

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, watch};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::sync::{Notify, OnceCell, watch};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use xorcast_model::engine::{Slots, TokenRange};
 use xorcast_model::{Digest, NodeId, SegmentId, wire};
 use xorcast_net::Class;
@@ -31,12 +31,15 @@ const LASTS_MAX: Duration = Duration::from_secs(4 * 86_400);
 const BORROWERS_MAX: usize = 32;
 const ANSWERS_MAX: usize = 8;
 const DELIVERY_TIME_MAX: Duration = Duration::from_secs(20);
+/// For a new charter to come down its tree of segments. Then the coordinator is asked.
+const PASSING_TIME_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Standings {
     by_charter: Mutex<BTreeMap<CharterId, Arc<Standing>>>,
     /// Many requests may find a charter unknown at once. One asks for it.
     recalling: Turns<CharterId>,
+    adopted: Notify,
 }
 
 pub struct Standing {
@@ -56,10 +59,20 @@ pub struct Standing {
     /// Orders that cut layers take turns, and so do those that fetch the same rows.
     pub(super) cutting: tokio::sync::Mutex<()>,
     pub(super) asking: Turns<(u16, SegmentId)>,
+    /// So do a crew's rounds.
+    pub(super) rounds: Turns<u16>,
+    /// By crew.
+    orders: Mutex<BTreeMap<u16, Orders>>,
     /// How often this box has been asked to bring some named input.
     pub(super) named_brings: AtomicU64,
     pub(super) updates: Answers<Updated>,
     pub(super) reduces: Answers<Reduced>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Orders {
+    pub rounds: u64,
+    pub jobs: u64,
 }
 
 /// A lock for each key.
@@ -76,6 +89,10 @@ impl<K: Ord> Turns<K> {
         let mut all = self.0.lock();
         all.retain(|_, lock| Arc::strong_count(lock) > 1);
         all.entry(key).or_default().clone().lock_owned()
+    }
+
+    pub fn is_taken(&self, key: &K) -> bool {
+        self.0.lock().get(key).is_some_and(|lock| Arc::strong_count(lock) > 1)
     }
 }
 
@@ -111,6 +128,16 @@ impl Standings {
         self.by_charter.lock().get(&id).cloned().ok_or_else(|| Failure::of_box("the box lacks the stage's charter"))
     }
 
+    pub(super) async fn get_within(&self, id: CharterId, time: Duration) -> Outcome<Arc<Standing>> {
+        let deadline = Instant::now() + time;
+        loop {
+            let (adopted, standing) = (self.adopted.notified(), self.get(id));
+            if standing.is_ok() || timeout_at(deadline, adopted).await.is_err() {
+                return standing;
+            }
+        }
+    }
+
     /// The newest for each of its stages.
     pub fn of_series(&self, series: Digest) -> Vec<Arc<Standing>> {
         let all = self.all().into_iter().filter(|it| it.charter.series == series);
@@ -140,6 +167,18 @@ impl Standing {
 
     pub(in crate::worker) fn forget_job(&self, job: Digest) {
         self.borrowers.lock().retain(|(_, planner)| planner.spec.job != job);
+    }
+
+    /// Counts an order for the crew, unless it is a borrower's. Gives a closure that says how many have come since.
+    pub(super) fn note_order(&self, task: &Task, crew: u16) -> impl Fn() -> Orders + use<'_> {
+        let (mut all, is_own) = (self.orders.lock(), task.plan == self.charter.standing.key);
+        let orders = all.entry(crew).or_default();
+        *(if task.is_round { &mut orders.rounds } else { &mut orders.jobs }) += u64::from(is_own);
+        let before = *orders;
+        move || {
+            let now = if is_own { self.orders.lock()[&crew] } else { before };
+            Orders { rounds: now.rounds - before.rounds, jobs: now.jobs - before.jobs }
+        }
     }
 
     pub fn keep_for(&self, time: Duration) {
@@ -193,6 +232,8 @@ impl Shared {
             traffic: Mutex::default(),
             cutting: Default::default(),
             asking: Turns::default(),
+            rounds: Turns::default(),
+            orders: Mutex::default(),
             named_brings: AtomicU64::default(),
             updates: Answers(Mutex::default()),
             reduces: Answers(Mutex::default()),
@@ -201,6 +242,7 @@ impl Shared {
         let spare = all.iter().min_by_key(|it| *it.ends_at.lock()).filter(|_| all.len() >= STANDINGS_MAX);
         spare.inspect(|spare| self.drop_standings(|it| it.id == spare.id));
         let standing = self.standings.by_charter.lock().entry(id).or_insert(standing).clone();
+        self.standings.adopted.notify_waiters();
         standing.planner.spawn(closing::run(self.clone(), standing.clone()));
         let (worker, kept) = (self.clone(), standing.clone());
         standing.planner.spawn(async move {
@@ -266,9 +308,11 @@ impl Shared {
     ) -> Outcome<Arc<Standing>> {
         let (link, segment, known) = (&self.env.link, self.segment()?, self.standings.get(id));
         sources.retain(|&node| node != link.id());
+        let last = sources.last().copied();
         let ask = |Attempt { node, .. }, _: &_| {
             let wants_layers = link.grid().segment_of(node) == Some(segment);
-            let request = Recall { id, wants_charter: known.is_err(), wants_layers };
+            let may_wait = !wants_layers && Some(node) != last;
+            let request = Recall { id, wants_charter: known.is_err(), wants_layers, may_wait };
             async move { call(link, node, Class::Plain, &request).await }
         };
         let race = Race::in_turn(link, Vec::from_iter((!sources.is_empty()).then(|| sources.into())), true);
@@ -331,8 +375,10 @@ pub async fn hear(worker: Arc<Shared>, delegate: NodeId, request: Announce) -> O
     Ok(())
 }
 
-pub fn recall(worker: &Shared, Recall { id, wants_charter, wants_layers }: Recall) -> Outcome<Recalled> {
-    let standing = worker.standings.get(id)?;
+pub async fn recall(worker: &Shared, request: Recall) -> Outcome<Recalled> {
+    let Recall { id, wants_charter, wants_layers, may_wait } = request;
+    let wait = PASSING_TIME_MAX.mul_f64(worker.env.link.slowness()) * u32::from(may_wait);
+    let standing = worker.standings.get_within(id, wait).await?;
     let (charter, notes) = (wants_charter.then(|| standing.encoded.clone()), *standing.notes.lock());
     if !wants_layers {
         return Ok(Recalled { charter, notes, ..Default::default() });
