@@ -121,3 +121,25 @@ The test now runs 300 seeds of each. At 50% loss the leader still stays for up t
 They were measured only together. Over 60 seeds before and 100 after, the median and the worst fell from 0.87 and 1.04 s to 0.73 and 0.83. After busy spells they fell from 1.0 and 1.37 to 0.73 and 0.80, and with 12 voters struck from 1.04 and 1.25 to 0.85 and 0.97.
 Learning from no short silence at all, and giving a leader that the link finds down the least patience, lost a leader that keeps stalling.
 Answering a vote before its sync and confirming after it would save another sync. It needs a change in openraft, and was not built.
+
+## A full segment
+
+On [2,000 real boxes](large-grid.md) there were 18 terms with no fault. Each leader took 0.5 to 2 s to reach most voters, and handed over.
+
+**Consensus's tenth of the air binds only senders.** A segment has one queue of 50 ms, and boxes of other segments send into it unasked. Once that queue stands full, each round trip takes 100 ms longer, and three of them use up the whole slack of 300 ms.
+The flood above never showed that, even on 80 x 8 boxes: its callers wait for their answers. `elections crowd` has callers that do not, as with pings and retries. On 25 x 5 boxes the lead moved at 20, 30 and 60 Mbit/s of such calls.
+
+| Option | Outcome |
+|---|---|
+| A longer slack | Not built. Queues differ, and a failing uplink would be found later |
+| Go by the calendar: no verdict while it is busy | Not built. Ingest keeps it busy while an uplink fails, too |
+| The leader times its own neighbours | Not built. A bad port looks the same |
+| **Neighbours time each other, while the leader times its reach** | Chosen. No change of leader in those runs |
+
+The price is with a port that loses frames, as a neighbour's answer must pass it. Over 10 seeds, the median time to a successor went from 1.8 to 2.2 s at 70% loss. At 50% the worst went from 6.5 to 12 s.
+A segment with fewer than three boxes has nobody to ask, and counts as clear.
+
+The bottleneck may also lie outside the segment, as in a tunnel. So a leader that has handed over goes on timing its reach. If that is sound within 4 s, the trouble was the lead's own, and it tells its successor.
+If that one turns slow within a minute, it keeps the lead for five minutes, unless it commits nothing for 3 s. A mere probation was rejected: it would also hold the lead behind a second uplink that really fails.
+
+**Not mended:** if such calls overflow an *uplink's* queue, voters hear nothing and elect another leader. 6 Mbit/s of them on uplinks of 8 gave six elections in 20 s, since the link polls and repeats each call.

@@ -1,5 +1,5 @@
 //! Times what befalls a leader on the simulated network: `elections PART [SEEDS]`, where the part is `strike`, `large`,
-//! `uplink` or `flood`.
+//! `uplink`, `port`, `flood` or `crowd`.
 
 #[path = "../tests/cluster/harness.rs"]
 #[expect(dead_code)]
@@ -63,6 +63,18 @@ fn main() {
                     let lost = runs.iter().filter(|it| it.is_none()).count();
                     let longest = spread(runs.into_iter().map(Option::unwrap_or_default));
                     println!("{site:?}\n  slowest commit: {longest}; lead lost: {lost}");
+                }
+            }
+            "crowd" => {
+                for (site, mbit) in [20, 30, 60, 200].map(|mbit| (site(25, 5, 12, field), mbit)) {
+                    let changes = over(seeds, |seed| crowd_leader(site, mbit * 1_000_000, 20, seed));
+                    println!("{site:?}, {mbit} Mbit/s of calls\n  changes of leader: {changes:?}");
+                }
+            }
+            "port" => {
+                for port in [0.5, 0.65, 0.8].map(Uplink::PortLoses) {
+                    let site = site(4, 4, 3, field);
+                    report(format!("{site:?}, {port:?}"), &over(seeds, |seed| spoil_uplink(site, port, seed)));
                 }
             }
             _ => panic!("name a part"),

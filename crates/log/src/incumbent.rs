@@ -1,5 +1,7 @@
 //! Shows [`crate::tenure`] how the leader fares, and carries out what it decides.
 
+use std::pin::pin;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, OptionFuture};
@@ -12,14 +14,24 @@ use xorcast_net::Class;
 
 use crate::context::Context;
 use crate::message::{NoAnswer, Request};
-use crate::raft::Vote;
-use crate::reach;
+use crate::raft::{Vote, pulse};
 use crate::relief::{self, VOTERS_ASKED};
-use crate::tenure::{Fault, Signs, Step, Tenure};
+use crate::tenure::{Fault, RECOVERY_MAX, Signs, Step, Tenure};
 use crate::voter::Voter;
+use crate::{crowding, reach};
 
 const TAKE_OVER_MAX: Duration = Duration::from_secs(4);
 const ANSWER_WAIT: Duration = Duration::from_millis(700);
+/// Timings in a row. A failing link lets one pass now and then.
+const SOUND_TIMINGS_MIN: u32 = 4;
+
+/// What a voter keeps from one of its terms to the next.
+struct Memory {
+    /// The least round trip to its neighbours.
+    near: Duration,
+    /// When it last offered the lead for being slow, and what a sound reach took then.
+    offered: Option<(Instant, Duration)>,
+}
 
 enum Outcome {
     Reach(Option<Duration>),
@@ -28,13 +40,17 @@ enum Outcome {
 
 /// Returns when this box leads and must step down.
 pub async fn run(context: &Context, voter: &Voter) {
-    let mut vote = None;
+    let (mut vote, mut memory) = (None, Memory { near: Duration::MAX, offered: None });
     loop {
         let term = async {
-            let Some(vote) = vote else { std::future::pending().await };
+            let Some(vote) = vote else {
+                report_recovery(context, voter, memory.offered.take()).await;
+                memory.near = memory.near.min(crowding::round_trip(context).await);
+                std::future::pending().await
+            };
             tokio::select! { biased;
                 never = voter.peers.pulse.beat(context) => never,
-                () = watch(context, voter, vote) => {}
+                () = watch(context, voter, vote, &mut memory) => {}
             }
         };
         vote = tokio::select! { biased;
@@ -44,20 +60,26 @@ pub async fn run(context: &Context, voter: &Voter) {
     }
 }
 
-async fn watch(context: &Context, voter: &Voter, vote: Vote) {
+async fn watch(context: &Context, voter: &Voter, vote: Vote, memory: &mut Memory) {
     *voter.wish.lock() = None;
+    voter.has_predecessor_recovered.store(false, Ordering::Relaxed);
     let accepted_at = voter.accepted_offer_at.lock().take();
     let has_relieved = accepted_at.is_some_and(|at| at.elapsed() < context.pace.stretch(TAKE_OVER_MAX));
-    let (mut tenure, mut errand) = (Tenure::new(context.pace, has_relieved, Instant::now()), None::<BoxFuture<_>>);
+    let mut tenure = Tenure::new(context.pace, has_relieved, Instant::now());
+    let (mut errand, mut near) = (None::<BoxFuture<_>>, pin!(crowding::round_trip(context).fuse()));
     loop {
         let voters = Vec::from_iter(voter.raft.voter_ids());
         voter.peers.pulse.set_voters(voters.clone());
         let is_alone = voters == [context.link.id()];
         match tenure.next(&signs(context, voter, is_alone), Instant::now()).filter(|_| !is_alone) {
             Some(Step::TimeReach { limit }) => {
-                errand = Some(reach::time(context, voters, limit).map(Outcome::Reach).boxed())
+                let calm = Some(memory.near).filter(|&it| it < Duration::MAX).unwrap_or_default();
+                errand = Some(time_reach(context, voters, limit, tenure.sound_reach(), calm).boxed())
             }
-            Some(Step::Offer { fault, round }) => errand = Some(offer(context, voter, vote, fault, round).boxed()),
+            Some(Step::Offer { fault, round }) => {
+                memory.offered = (fault != Fault::Disk).then(|| (Instant::now(), tenure.sound_reach()));
+                errand = Some(offer(context, voter, vote, fault, round).boxed())
+            }
             Some(Step::HandOver(successor)) => {
                 tracing::info!(%successor, "this box hands over the lead, as most boxes have another engine");
                 voter.hand_over(successor).await;
@@ -73,6 +95,10 @@ async fn watch(context: &Context, voter: &Voter, vote: Vote) {
         let pause = sleep(context.pace.heartbeat.mul_f64(0.5 + context.random_share()));
         let outcome = tokio::select! { biased;
             Some(outcome) = OptionFuture::from(errand.as_mut()) => outcome,
+            took = &mut near => {
+                memory.near = memory.near.min(took);
+                continue;
+            }
             () = pause => continue,
         };
         errand = None;
@@ -102,10 +128,45 @@ fn signs(context: &Context, voter: &Voter, is_alone: bool) -> Signs {
         write_has_failed: voter.log.is_failing(),
         is_frozen: pulse.is_frozen(),
         is_starved: link.is_starved(),
+        has_predecessor_recovered: voter.has_predecessor_recovered.load(Ordering::Relaxed),
         hand_over_age: pulse.hand_over_age(),
         wish: *voter.wish.lock(),
     };
     if is_alone { Signs::default() } else { signs }
+}
+
+/// A slow timing counts only if the segment was clear meanwhile.
+async fn time_reach(
+    context: &Context,
+    voters: Vec<NodeId>,
+    limit: Duration,
+    sound: Duration,
+    calm: Duration,
+) -> Outcome {
+    let slow = async { reach::time(context, voters, limit).await.filter(|&it| it >= sound).ok_or(()) };
+    let clear = async {
+        let is_clear = crowding::is_clear(context, calm, sound).await;
+        is_clear.then_some(()).ok_or_else(|| tracing::debug!("the leader's segment is full"))
+    };
+    Outcome::Reach(tokio::try_join!(biased; slow, clear).ok().map(|(took, ())| took))
+}
+
+/// If a leader's trouble ends with its term, the lead itself was the cause. Its successor should know that.
+async fn report_recovery(context: &Context, voter: &Voter, offered: Option<(Instant, Duration)>) {
+    let Some((_, sound)) = offered.filter(|(at, _)| at.elapsed() < context.pace.stretch(TAKE_OVER_MAX)) else { return };
+    let (ends_at, mut in_a_row) = (Instant::now() + context.pace.stretch(RECOVERY_MAX), 0);
+    while in_a_row < SOUND_TIMINGS_MIN {
+        if Instant::now() >= ends_at {
+            return;
+        }
+        let timing = reach::time(context, voter.raft.voter_ids().collect(), sound);
+        let (took, is_on_time) = tokio::join!(biased; timing, pulse::runs_on_time(context));
+        in_a_row = if is_on_time && took.is_some_and(|it| it < sound) { in_a_row + 1 } else { 0 };
+        sleep(sound / 2).await;
+    }
+    if let Some(successor) = context.awaited() {
+        _ = context.call::<()>(successor, Class::Control, &Request::Recovered).await;
+    }
 }
 
 /// A voter that accepts stands by itself if the hand-over does not reach it. So one frame that gets through is enough.

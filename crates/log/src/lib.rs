@@ -10,7 +10,7 @@
 //! |---|---|
 //! | `config`, `error`, `voters`, `spare_witness`, `term`, `obstacle`, `pace`, `version`, `lineage`, `lane`, `quorum` | Values and pure rules |
 //! | `application`, `message`, `context`, `raft` | What a box says and knows, and what openraft needs |
-//! | `reach`, `tenure` | The rule by which the lead moves |
+//! | `reach`, `crowding`, `tenure` | The rule by which the lead moves |
 //! | `releases`, `finder`, `gather`, `voter`, `old_job_ids`, `witness`, `compaction` | A box's parts |
 //! | `leadership`, `membership` | The leader's handle and its chores |
 //! | `parts`, `campaign`, `relief`, `incumbent`, `leader`, `succession`, `cold_start`, `founding`, `supervisor`, `service` | The tasks and handlers that join them |
@@ -22,6 +22,7 @@ mod cold_start;
 mod compaction;
 mod config;
 mod context;
+mod crowding;
 mod error;
 mod finder;
 mod founding;

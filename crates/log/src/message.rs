@@ -175,6 +175,17 @@ pub enum Request {
         #[n(1)]
         to_beat: Option<Duration>,
     },
+    /// `bool`: whether the segment stays clear for this time. Round trips on it take `calm` at best.
+    #[n(24)]
+    WatchSegment {
+        #[n(0)]
+        calm: Duration,
+        #[n(1)]
+        time: Duration,
+    },
+    /// `()`. The sender was slow while it led, and has been sound since the receiver took over.
+    #[n(25)]
+    Recovered,
     /// What the errand says. The receiver takes it to the leader, with others.
     #[n(30)]
     Gather {
@@ -226,6 +237,7 @@ impl Message for Request {
     fn is_consensus(&self) -> bool {
         use Request::*;
         matches!(self, Append(_) | ShortAppend(_) | AppendParcel { .. } | Admit { .. } | Testify { .. })
+            || matches!(self, WatchSegment { .. } | Recovered)
             || matches!(
                 self,
                 Canvass { .. } | Vote { .. } | Support | Campaigning(_) | Offer { .. } | TransferLeader(_)

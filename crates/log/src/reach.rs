@@ -1,12 +1,12 @@
 //! Times how long this box takes to reach most voters. It runs on the links' own threads, in the airtime of consensus, so
-//! it shows loss, a thin uplink and a bad port, and not how busy anyone is.
+//! it shows loss, a thin uplink, a bad port and a full queue, and not how busy any box is.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, timeout};
 use xorcast_model::NodeId;
 use xorcast_net::{CallError, Class, Link, Service};
@@ -33,7 +33,7 @@ pub async fn time(context: &Context, voters: Vec<NodeId>, limit: Duration) -> Op
     let timing = async move {
         let (began, others) = (Instant::now(), voters.iter().filter(|&&it| it != link.id()));
         let needed = voters.len() / 2 + 1 - usize::from(voters.contains(&link.id()));
-        let echoes = FuturesUnordered::from_iter(others.map(|&voter| echo(&link, voter, class, frames.max(1))));
+        let echoes = FuturesUnordered::from_iter(others.map(|&voter| visit(&link, voter, class, frames.max(1))));
         let reached = timeout(limit, echoes.filter(|&it| ready(it)).take(needed).count());
         tokio::select! { biased;
             () = async { while naps_on_time().await {} } => None,
@@ -43,12 +43,15 @@ pub async fn time(context: &Context, voters: Vec<NodeId>, limit: Duration) -> Op
     context.link.on_own_thread(timing).await
 }
 
-async fn echo(link: &Link, voter: NodeId, class: Class, frames: usize) -> bool {
-    // That is the answer of 0.7.0.
-    let once = |sample| link.call(voter, ECHO, class, sample).map(|it| matches!(it, Ok(_) | Err(CallError::NotServed)));
-    let mut is_reached = !join_all((0..frames).map(|_| once(Bytes::from_static(&FRAME)))).await.contains(&false);
+async fn visit(link: &Link, voter: NodeId, class: Class, frames: usize) -> bool {
+    let mut is_reached = !join_all((0..frames).map(|_| echo(link, voter, class, &FRAME))).await.contains(&false);
     for _ in 1..ROUND_TRIPS {
-        is_reached = is_reached && once(Bytes::new()).await;
+        is_reached = is_reached && echo(link, voter, class, &[]).await;
     }
     is_reached
+}
+
+pub async fn echo(link: &Link, node: NodeId, class: Class, sample: &'static [u8]) -> bool {
+    // The latter is the answer of 0.7.0.
+    matches!(link.call(node, ECHO, class, Bytes::from_static(sample)).await, Ok(_) | Err(CallError::NotServed))
 }

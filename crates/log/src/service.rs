@@ -1,6 +1,7 @@
 //! Answers other boxes.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -21,7 +22,7 @@ use crate::raft::standing::Admission;
 use crate::raft::{GatheredCommand, Kind, LeaderId, LogId, Proposal, Snapshot, SnapshotMeta, Types, Vote};
 use crate::voter::{Order, Voter};
 use crate::witness::Way;
-use crate::{ClusterVersion, campaign, finder, founding, leader, relief, witness};
+use crate::{ClusterVersion, campaign, crowding, finder, founding, leader, relief, witness};
 
 type Answer<T> = Result<T, NoAnswer>;
 
@@ -59,6 +60,11 @@ pub async fn answer(parts: Arc<Parts>, from: NodeId, request: Request) -> Bytes 
         Request::AppendParcel { request, bytes } => reply(append_parcel(parts, from, request, bytes).await),
         Request::InstallSnapshot { vote, meta, bytes } => reply(install_snapshot(parts, from, vote, meta, bytes).await),
         Request::Offer { leader, to_beat } => reply(relief::consider(parts, leader, to_beat).await),
+        Request::WatchSegment { calm, time } => reply(Ok(crowding::watch(&parts.context, from, calm, time).await)),
+        Request::Recovered => {
+            parts.log.voter().inspect(|voter| voter.has_predecessor_recovered.store(true, Ordering::Relaxed));
+            reply(Ok(()))
+        }
         Request::TransferLeader(request) => {
             let transfer = async { parts.log.voter()?.raft.handle_transfer_leader(request).await.ok()?.ok() };
             reply(transfer.await.ok_or(NoAnswer::NotVoting))

@@ -2,7 +2,8 @@
 //!
 //! **A leader keeps the lead until it fails at its work, and another voter shows that it would not.** Being busy is no
 //! failure: the work would follow the lead, and begin again. So the evidence comes from the link's own thread, and from
-//! the disk. See docs/internals/load.md.
+//! the disk. A full segment is no failure either, and nor is trouble that has followed the lead once.
+//! See docs/internals/load.md.
 
 use std::time::Duration;
 
@@ -35,6 +36,12 @@ const REST: Duration = Duration::from_secs(1);
 const DOUBLINGS_MAX: u32 = 3;
 /// A box that was running on time, and freezes this soon after it took the lead, is frozen by the lead itself.
 const PROBATION: Duration = Duration::from_secs(10);
+/// For the load to leave a former leader, and for that to say so. Its successor waits for that word.
+pub const RECOVERY_MAX: Duration = Duration::from_secs(4);
+/// Once it has come, any slowness this soon is taken for that load, which may come only with the next files.
+const LONG_PROBATION: Duration = Duration::from_secs(60);
+/// A leader that commits nothing for so long has more trouble than its load.
+const PERSEVERING_STANDSTILL_MAX: Duration = Duration::from_secs(3);
 const PERSEVERANCE: Duration = Duration::from_secs(300);
 /// A wish waits for running jobs, unless there are always some.
 const WISH_WAIT_MAX: Duration = Duration::from_secs(30);
@@ -67,6 +74,8 @@ pub struct Signs {
     pub is_frozen: bool,
     /// That thread has had long stalls lately, so its timings say nothing of the network.
     pub is_starved: bool,
+    /// The last leader has been sound since it handed over.
+    pub has_predecessor_recovered: bool,
     pub hand_over_age: Option<Duration>,
     pub wish: Option<Wish>,
 }
@@ -113,7 +122,7 @@ impl Progress {
 pub struct Tenure {
     pace: Pace,
     began: Instant,
-    on_probation_until: Option<Instant>,
+    has_relieved: bool,
     perseveres_until: Option<Instant>,
     /// The least `answer_age`, which is about a round trip to the middle voter.
     calm: Option<Duration>,
@@ -136,7 +145,7 @@ impl Tenure {
         Self {
             pace,
             began: now,
-            on_probation_until: has_relieved.then_some(now + PROBATION),
+            has_relieved,
             perseveres_until: None,
             calm: None,
             commits: Progress(None, now),
@@ -153,7 +162,7 @@ impl Tenure {
     pub fn next(&mut self, signs: &Signs, now: Instant) -> Option<Step> {
         self.calm = self.calm.into_iter().chain(signs.answer_age).min();
         let standstill = self.commits.standstill(signs.committed, signs.last > signs.committed, now);
-        let (lags, fault) = (self.lags(signs, standstill), self.fault(signs, now));
+        let (lags, fault) = (self.lags(signs, standstill), self.fault(signs, standstill, now));
         let is_cut_off =
             std::mem::take(&mut self.is_offer_unanswered) && standstill > self.pace.stretch(QUORUM_SILENCE_MAX);
         let wished = self.wished_successor(signs.wish, now);
@@ -178,7 +187,7 @@ impl Tenure {
         Some(step)
     }
 
-    /// A timing in which the box itself has stalled has no time.
+    /// A timing in which the box itself has stalled, or its segment was full, has no time.
     pub fn note_reach(&mut self, took: Option<Duration>, now: Instant) {
         if took < Some(self.sound_reach()) {
             (self.failed_timings, self.offers_in_vain, self.rests_until) = (0, 0, Some(now + self.pace.stretch(REST)));
@@ -195,7 +204,7 @@ impl Tenure {
         self.rests_until = Some(now + self.pace.stretch(doublings.map_or(Duration::ZERO, |it| REST * (1 << it))));
     }
 
-    fn sound_reach(&self) -> Duration {
+    pub fn sound_reach(&self) -> Duration {
         self.pace.stretch(REACH_SLACK) + self.calm.unwrap_or_default() * ROUND_TRIPS
     }
 
@@ -216,20 +225,30 @@ impl Tenure {
             || standstill > calm + self.pace.stretch(STANDSTILL_MAX)
     }
 
-    fn fault(&mut self, signs: &Signs, now: Instant) -> Option<Fault> {
+    fn fault(&mut self, signs: &Signs, standstill: Duration, now: Instant) -> Option<Fault> {
         let outrun = self.syncs.standstill(signs.synced, signs.is_writing && signs.synced < signs.committed, now);
-        if signs.is_frozen && self.on_probation_until.is_some_and(|at| now < at) {
+        if signs.write_has_failed || outrun >= OUTRUN_MAX {
+            return Some(Fault::Disk);
+        }
+        let is_far = self.failed_timings >= FAILED_TIMINGS_MIN && !signs.is_starved;
+        let fault = if signs.is_frozen { Fault::Frozen } else { Fault::Reach(self.failed_timing.filter(|_| is_far)?) };
+        let probation = match fault {
+            _ if signs.has_predecessor_recovered => LONG_PROBATION,
+            Fault::Frozen => PROBATION,
+            _ => Duration::ZERO,
+        };
+        if self.has_relieved && now < self.began + probation {
             self.perseveres_until = Some(now + PERSEVERANCE);
         }
-        if signs.write_has_failed || outrun >= OUTRUN_MAX {
-            Some(Fault::Disk)
-        } else if signs.is_frozen && self.perseveres_until.is_none_or(|at| now >= at) {
-            Some(Fault::Frozen)
-        } else if self.failed_timings >= FAILED_TIMINGS_MIN && !signs.is_starved {
-            self.failed_timing.map(Fault::Reach)
-        } else {
-            None
+        let is_stuck = fault != Fault::Frozen && standstill > self.pace.stretch(PERSEVERING_STANDSTILL_MAX);
+        let awaits_word = self.has_relieved && now < self.began + self.pace.stretch(RECOVERY_MAX);
+        if is_stuck || !awaits_word && self.perseveres_until.is_none_or(|at| now >= at) {
+            return Some(fault);
         }
+        if fault != Fault::Frozen && self.rests_until.is_some() {
+            self.note_reach(None, now);
+        }
+        None
     }
 
     fn wished_successor(&mut self, wish: Option<Wish>, now: Instant) -> Option<NodeId> {

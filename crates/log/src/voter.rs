@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use itertools::Itertools;
 use openraft::ServerState;
@@ -45,6 +46,7 @@ pub struct Voter {
     /// Held from an offer of the lead until this box has declined it, stood or given up.
     pub considering: Arc<tokio::sync::Mutex<()>>,
     pub accepted_offer_at: Mutex<Option<Instant>>,
+    pub has_predecessor_recovered: AtomicBool,
 }
 
 impl Voter {
@@ -65,6 +67,7 @@ impl Voter {
             wish,
             considering,
             accepted_offer_at,
+            has_predecessor_recovered: AtomicBool::new(false),
         }
     }
 

@@ -76,6 +76,43 @@ fn a_leader_behind_a_thin_uplink_leads_until_a_sound_voter_takes_over() {
     a_sound_voter_takes_over_promptly(Uplink::Carries { bits_per_second: 256_000 });
 }
 
+#[test]
+fn a_leader_behind_a_lossy_port_leads_until_a_sound_voter_takes_over() {
+    for seed in 0..10 {
+        let found = replay(seed, spoil_uplink(SMALL, Uplink::PortLoses(0.7), seed));
+        assert!(found.terms == 1 && found.took < Duration::from_secs(6), "seed {seed}: {found:?}");
+    }
+}
+
+#[test]
+fn a_leader_whose_segment_is_full_keeps_the_lead() {
+    let site = Site { boxes_per_segment: 4, ..WIDE };
+    assert_eq!([0, 1].map(|seed| replay(seed, crowd_leader(site, 30_000_000, 6, seed))), [0; 2]);
+}
+
+/// Each new leader's uplink turns thin. Counts the leaders that follow.
+async fn thin_each_leaders_uplink(recovers: bool, seed: u64) -> usize {
+    let cluster = Site { segments: 7, ..SMALL }.up(seed).await;
+    let (_writers, mut thin, ends_at) = (cluster.keep_writing(), Vec::new(), within(15));
+    while tokio::time::Instant::now() < ends_at && thin.len() < 3 {
+        if cluster.with_role(Role::Leader).len() == 1 && thin.last() != Some(&cluster.segment_of_leader()) {
+            thin.last().filter(|_| recovers).inspect(|&&it| cluster.network.set_uplink_rate(it, None));
+            thin.push(cluster.segment_of_leader());
+            cluster.network.set_uplink_rate(cluster.segment_of_leader(), Some(500_000));
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    thin.len() - 1
+}
+
+#[test]
+fn trouble_that_follows_the_lead_moves_it_once_and_a_second_failure_moves_it_again() {
+    for seed in 0..5 {
+        let changes = [true, false].map(|recovers| replay(seed, thin_each_leaders_uplink(recovers, seed)));
+        assert_eq!(changes, [1, 2], "seed {seed}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_lead_stays_when_no_voter_would_do_better() {
     let cluster = SMALL.up(0).await;

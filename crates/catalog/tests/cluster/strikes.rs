@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use xorcast_catalog::Config;
 use xorcast_model::{NodeId, SegmentId};
-use xorcast_net::sim::Conditions;
+use xorcast_net::sim::{Cable, Conditions};
 use xorcast_net::{Class, Service};
 
 use crate::harness::*;
@@ -144,18 +144,26 @@ pub async fn strike(site: Site, followers: usize, has_been_busy: bool, seed: u64
 #[derive(Clone, Copy, Debug)]
 pub enum Uplink {
     Loses(f64),
-    Carries { bits_per_second: u64 },
+    Carries {
+        bits_per_second: u64,
+    },
+    /// The uplink is sound, and the leader's own cable is not.
+    PortLoses(f64),
 }
 
 pub async fn spoil_uplink(site: Site, uplink: Uplink, seed: u64) -> Succession {
     let mut cluster = site.up(seed).await;
     let (_writers, segment, grid) = (cluster.keep_writing(), cluster.segment_of_leader(), cluster.network.grid());
     wait(1).await;
+    let leader = cluster.leader();
     match uplink {
+        Uplink::PortLoses(loss) => cluster.network.set_cable_of(leader, Cable { loss, ..Cable::default() }),
         Uplink::Loses(share) => cluster.network.set_uplink_loss(segment, share),
         Uplink::Carries { bits_per_second } => cluster.network.set_uplink_rate(segment, Some(bits_per_second)),
     }
-    let found = cluster.succession(|it| grid.segment_of(it) == Some(segment)).await;
+    let is_port = matches!(uplink, Uplink::PortLoses(_));
+    let found =
+        cluster.succession(|it| if is_port { it == leader } else { grid.segment_of(it) == Some(segment) }).await;
     cluster.crash(&cluster.nodes());
     found
 }
@@ -177,4 +185,30 @@ pub async fn commit_in_flood(site: Site, seed: u64) -> Option<Duration> {
     let longest = commits.await;
     cluster.crash(&cluster.nodes());
     longest
+}
+
+/// Calls from other segments follow the lead, and come no slower when they get no answer. How often does it change?
+pub async fn crowd_leader(site: Site, bits_per_second: u64, seconds: u64, seed: u64) -> usize {
+    const CALL: [u8; 1_200] = [0; _];
+    let mut cluster = site.up(seed).await;
+    let (grid, _writers, ends_at) = (cluster.network.grid(), cluster.keep_writing(), within(seconds));
+    cluster.links.values().for_each(|link| link.serve(FLOOD, async |_, _| Bytes::new()));
+    let (mut terms, mut calls, mut callers) = (BTreeSet::new(), JoinSet::new(), cluster.links.values().cycle());
+    let (mut leader, mut owed) = (cluster.leader(), 0.0);
+    while Instant::now() < ends_at {
+        for (&node, lead) in cluster.running.iter().filter_map(|(node, it)| Some((node, it.leading()?))) {
+            leader = if terms.insert(lead.term()) { node } else { leader };
+        }
+        owed += bits_per_second as f64 * LOOK_EVERY.as_secs_f64() / 8.0 / CALL.len() as f64;
+        let far = callers.by_ref().filter(|it| grid.segment_of(it.id()) != grid.segment_of(leader));
+        for link in far.take(owed as usize) {
+            owed -= 1.0;
+            let call = link.call(leader, FLOOD, Class::Control, Bytes::from_static(&CALL));
+            calls.spawn(tokio::time::timeout(Duration::from_millis(100), call));
+        }
+        while calls.try_join_next().is_some() {}
+        sleep(LOOK_EVERY).await;
+    }
+    cluster.crash(&cluster.nodes());
+    terms.len() - 1
 }
