@@ -32,7 +32,7 @@ pub use emulator::{EmulatorControl, run_emulator};
 pub use kin::Kind;
 pub use lateness::Lateness;
 pub use link::Link;
-pub use overdue::Overdue;
+pub use overdue::{Overdue, Trials, Waits};
 pub use stragglers::Watches;
 pub use types::{
     Airtime, CallError, Class, Counters, Health, Incarnation, MESSAGE_BYTES_MAX, NarrowPath, SPRAY_BYTES_MAX,

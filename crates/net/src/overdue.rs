@@ -1,12 +1,15 @@
-//! Asks every box which of its messages to other segments have lately been overdue. That is real traffic, but for a few
-//! empty calls on a route that has had too little to judge by.
+//! Asks every box which of its messages to other segments are overdue. That is real traffic, but for a few empty calls from
+//! the boxes of a segment that is on trial.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
+use itertools::Itertools;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_model::{NodeId, SegmentId, wire};
@@ -20,7 +23,16 @@ const WHAT_IS_OVERDUE: Service = Service(10);
 const NAMED_MAX: usize = 32;
 /// Each beyond three round trips. Relays get the first wait. They may be faulty, so a box that is not heard is then asked by itself.
 const ANSWER_WAITS: [Duration; 2] = [Duration::from_millis(200), Duration::from_millis(400)];
+/// If more are not heard, and over a fifth of all, the grid is overloaded. To call each would add to that.
+const UNHEARD_MAX: usize = 400;
+/// A wait that was noted longer ago may be for a fault that has ended.
+const PRESENT: Duration = Duration::from_millis(500);
+/// A trial's calls go on until they are overdue themselves. Its outcome is known before the next question, and kept for that.
 const TRIAL_TIME_MAX: Duration = Duration::from_secs(5);
+const TRIAL_WAIT: Duration = Duration::from_millis(400);
+const TRIAL_COUNTS_FOR: Duration = Duration::from_millis(1_500);
+/// Just under what one lost frame costs a call.
+const REPAIR_TIME: Duration = Duration::from_millis(45);
 const PINGS: usize = 3;
 const PING_WAIT_MAX: Duration = Duration::from_millis(800);
 
@@ -28,31 +40,74 @@ const PING_WAIT_MAX: Duration = Duration::from_millis(800);
 pub enum Overdue {
     /// Its whole segment seems down from here. One of its boxes is named, and another by each of our neighbours.
     Unreached,
-    /// Frames do not get through. A busy segment never looks like this.
+    /// Frames do not get through.
     Unanswered,
     /// It has been on its way for seconds, for whatever reason.
     Unfinished,
 }
 
+/// The boxes of other segments that one box has waited for.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Waits {
+    /// In the last few seconds.
+    pub lately: Vec<(NodeId, Overdue)>,
+    /// Just now, or in the trial that the last question began.
+    pub now: Vec<(NodeId, Overdue)>,
+}
+
+/// Each segment on trial, with those that its boxes are to call.
+pub type Trials = BTreeMap<SegmentId, Vec<SegmentId>>;
+
+/// When a box's last trial began, and the boxes that were late in it.
+type LastTrial = Arc<Mutex<Option<(Instant, Vec<NodeId>)>>>;
+
 pub(crate) fn serve(link: &Link) {
-    let own = link.downgrade();
-    link.serve_on_own_thread(WHAT_IS_OVERDUE, move |_, doubted| {
-        own().inspect(|link| try_out(link, wire::decode(&doubted).unwrap_or_default()));
-        let mut overdue = own().map(|link| link.shared().endpoint().overdue()).unwrap_or_default();
-        overdue.truncate(NAMED_MAX);
-        overdue.extend(own().iter().flat_map(unreached).take(NAMED_MAX));
-        wire::encode(&overdue)
+    let (own, trial) = (link.downgrade(), LastTrial::default());
+    link.serve_on_own_thread(WHAT_IS_OVERDUE, move |_, trials| {
+        let Some(link) = own() else { return Bytes::new() };
+        let (waits, mut trials) = (waits(&link, &trial), wire::decode::<Trials>(&trials).unwrap_or_default());
+        if let Some(called) = link.grid().segment_of(link.id()).and_then(|it| trials.remove(&it)) {
+            tokio::spawn(timeout(TRIAL_TIME_MAX, try_out(link, called, trial.clone())));
+        }
+        wire::encode(&waits)
     });
 }
 
-/// The next question finds out whether these calls were overdue.
-fn try_out(link: &Link, doubted: Vec<[SegmentId; 2]>) {
-    let (grid, me) = (link.grid(), link.id());
-    for [_, to] in doubted.into_iter().filter(|&[from, _]| grid.segment_of(me) == Some(from)) {
-        let boxes = Vec::from_iter(grid.nodes_on(to).filter(|&node| link.is_up(node)));
-        let called = Vec::from_iter(boxes.iter().cycle().skip(me.0.into()).take(PINGS).copied());
-        tokio::spawn(timeout(TRIAL_TIME_MAX, link.multicall(&called, PING, Class::Control, Bytes::new()).count()));
+fn waits(link: &Link, trial: &LastTrial) -> Waits {
+    let (overdue, unreached, slowness) = (link.shared().endpoint().overdue(), unreached(link), link.slowness());
+    let within = |age_max: Duration| {
+        let young = overdue.iter().take(NAMED_MAX).filter(|it| it.0 <= age_max).map(|&(_, node, why)| (node, why));
+        Vec::from_iter(young.chain(unreached.iter().copied().take(NAMED_MAX)))
+    };
+    let mut now = within(PRESENT.mul_f64(slowness));
+    if let Some((_, late)) = trial.lock().as_ref().filter(|it| it.0.elapsed() < TRIAL_COUNTS_FOR.mul_f64(slowness)) {
+        now.extend(late.iter().map(|&node| (node, Overdue::Unanswered)));
     }
+    Waits { lately: within(Duration::MAX), now }
+}
+
+/// Calls to neighbours are the yardstick: a full segment or a starved box makes those as late, and a bad uplink does not.
+async fn try_out(link: Link, called: Vec<SegmentId>, outcome: LastTrial) {
+    let (grid, me, began) = (link.grid(), link.id(), Instant::now());
+    let some_of = |segment| {
+        let mut boxes = Vec::from_iter(grid.nodes_on(segment).filter(|&node| node != me && link.is_up(node)));
+        let turn = usize::from(me.0) % boxes.len().max(1);
+        boxes.rotate_left(turn);
+        boxes.into_iter().enumerate().take(PINGS)
+    };
+    let far = called.into_iter().flat_map(some_of).sorted_by_key(|it| it.0).map(|it| it.1).take(PINGS).collect_vec();
+    let near = grid.segment_of(me).into_iter().flat_map(some_of).map(|it| it.1).collect_vec();
+    let round_trip = |node| grid.segment_of(node).and_then(|it| link.round_trip(it));
+    let wait =
+        TRIAL_WAIT.mul_f64(link.slowness()) + far.iter().filter_map(|&it| round_trip(it)).max().unwrap_or_default();
+    let mut replies = link.multicall(&far, PING, Class::Control, Bytes::new());
+    let far_times = replies.by_ref().take_until(sleep(wait)).filter(|it| std::future::ready(it.1.is_ok()));
+    let far_times = far_times.map(|it| (it.0, began.elapsed())).collect::<BTreeMap<_, _>>();
+    let (far_times, near_time) = tokio::join!(biased; far_times, link.middle_time_of_pings(near, wait));
+    let grace = 2 * near_time.unwrap_or_default() + REPAIR_TIME.mul_f64(link.slowness());
+    let is_late = |node: &NodeId| *far_times.get(node).unwrap_or(&wait) > round_trip(*node).unwrap_or_default() + grace;
+    *outcome.lock() = Some((began, far.iter().copied().filter(is_late).collect()));
+    replies.count().await;
 }
 
 fn unreached(link: &Link) -> Vec<(NodeId, Overdue)> {
@@ -65,29 +120,33 @@ fn unreached(link: &Link) -> Vec<(NodeId, Overdue)> {
 }
 
 impl Link {
-    /// What each box that is up has found overdue. A box whose answer is overdue itself has `None`. The boxes at the
-    /// start of each `doubted` route then try it out.
-    pub async fn ask_what_is_overdue(
-        &self,
-        doubted: &[[SegmentId; 2]],
-    ) -> BTreeMap<NodeId, Option<Vec<(NodeId, Overdue)>>> {
+    /// What each box that is up has found overdue. A box whose answer is overdue itself has `None`. If too many are late with
+    /// it, there is no answer at all.
+    pub async fn ask_what_is_overdue(&self, trials: &Trials) -> Option<BTreeMap<NodeId, Option<Waits>>> {
         let (link, grid) = (self.whole(), self.grid());
-        let mut answers = BTreeMap::from_iter(grid.nodes().filter(|&node| link.is_up(node)).map(|node| (node, None)));
+        let mut answers = BTreeMap::<_, Option<Waits>>::from_iter(
+            grid.nodes().filter(|&node| link.is_up(node)).map(|node| (node, None)),
+        );
         let longest = answers.keys().filter_map(|&node| self.round_trip(grid.segment_of(node)?)).max();
-        for (wait, ask) in ANSWER_WAITS.into_iter().zip([Link::multicall_by_segment, Link::multicall]) {
+        let (ways, asked_max) =
+            ([Link::multicall_by_segment, Link::multicall], [usize::MAX, UNHEARD_MAX.max(answers.len() / 5)]);
+        for (wait, ask, asked_max) in itertools::izip!(ANSWER_WAITS, ways, asked_max) {
             let unheard = Vec::from_iter(answers.iter().filter(|it| it.1.is_none()).map(|it| *it.0));
+            if unheard.len() > asked_max {
+                return None;
+            }
             let wait = wait.mul_f64(self.slowness()) + 3 * longest.unwrap_or(ROUND_TRIP_MAX);
             let replies =
-                ask(&link, &unheard, WHAT_IS_OVERDUE, Class::Control, wire::encode(&doubted)).take_until(sleep(wait));
+                ask(&link, &unheard, WHAT_IS_OVERDUE, Class::Control, wire::encode(trials)).take_until(sleep(wait));
             let read = |(node, reply): (_, Result<Bytes, _>)| match reply {
                 Ok(reply) => (node, wire::decode(&reply).ok()),
                 // Release 0.7.0 keeps no such record.
-                Err(CallError::NotServed) => (node, Some(Vec::new())),
+                Err(CallError::NotServed) => (node, Some(Waits::default())),
                 Err(_) => (node, None),
             };
             answers.extend(replies.map(read).collect::<Vec<_>>().await);
         }
-        answers
+        Some(answers)
     }
 
     /// The least that a call to another segment has lately taken, if there has been any.
@@ -100,13 +159,17 @@ impl Link {
         let (grid, me) = (self.grid(), self.id());
         let is_far = |&node: &NodeId| grid.segment_of(node) != grid.segment_of(me) && self.is_up(node);
         let (far, wait) = (Vec::from_iter(grid.nodes().filter(is_far)), PING_WAIT_MAX.mul_f64(self.slowness()));
-        let time = async |index: usize| {
-            let node = far[(usize::from(me.0) + index * far.len() / PINGS) % far.len()];
+        let nth = |index: usize| far[(usize::from(me.0) + index * far.len() / PINGS) % far.len()];
+        self.middle_time_of_pings((0..PINGS.min(far.len())).map(nth).collect(), wait).await
+    }
+
+    async fn middle_time_of_pings(&self, boxes: Vec<NodeId>, wait: Duration) -> Option<Duration> {
+        let time = async |node| {
             let began = Instant::now();
             let answer = timeout(wait, self.call(node, PING, Class::Control, Bytes::new())).await;
             if matches!(answer, Ok(Ok(_))) { began.elapsed() } else { wait }
         };
-        let mut times = join_all(Vec::from_iter((0..PINGS.min(far.len())).map(time))).await;
+        let mut times = join_all(Vec::from_iter(boxes.into_iter().map(time))).await;
         times.sort_unstable();
         times.get(times.len() / 2).copied()
     }

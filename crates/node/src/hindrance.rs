@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use xorcast_catalog::{Job, Leadership, PinnedInput};
+use xorcast_catalog::{Job, Leadership, PinnedInput, Schedule};
 use xorcast_model::{JobError, Object, SegmentId};
-use xorcast_schedule::Deadline;
+use xorcast_schedule::{Deadline, is_late};
 
 use crate::Node;
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Hindrance<'a> {
     pub node: &'a Node,
@@ -29,7 +31,7 @@ impl Hindrance<'_> {
         shunned: &BTreeSet<SegmentId>,
     ) -> Option<Result<T, JobError>> {
         tokio::select! { biased;
-            outcome = self.checking(work, || self.check_input()) => Some(outcome),
+            outcome = self.checking(work, |is_repeat| self.check_input(is_repeat)) => Some(outcome),
             () = self.until_more_is_needless(shunned), if self.job.schedule.is_some() => None,
         }
     }
@@ -38,17 +40,16 @@ impl Hindrance<'_> {
     pub async fn checking<T, F: Future<Output = ()>>(
         &self,
         work: impl Future<Output = Result<T, JobError>>,
-        check: impl Fn() -> F,
+        check: impl Fn(bool) -> F,
     ) -> Result<T, JobError> {
-        let schedule =
-            self.job.schedule.as_ref().and_then(|name| self.lead.state(|state| state.schedules().remove(name)));
-        let Some(schedule) = schedule else { return work.await };
+        let Some(schedule) = self.schedule() else { return work.await };
         let check_when_late = async {
             sleep(Duration::from_millis(Deadline::of(&schedule).doubt_ms().unsigned_abs())).await;
+            let mut is_repeat = false;
             loop {
                 // The packs that are left may be enough only with those of a segment that is yet to be found poor.
                 let more_are_poor = self.node.lookout.until_more_are_poor();
-                check().await;
+                check(std::mem::replace(&mut is_repeat, true)).await;
                 more_are_poor.await;
             }
         };
@@ -57,14 +58,23 @@ impl Hindrance<'_> {
             never = check_when_late => never,
         };
         if matches!(outcome, Err(JobError::Unavailable { .. })) {
-            check().await;
+            check(false).await;
         }
         outcome
     }
 
+    fn schedule(&self) -> Option<Schedule> {
+        self.job.schedule.as_ref().and_then(|name| self.lead.state(|state| state.schedules().remove(name)))
+    }
+
+    /// No verdict ends a try before the cut-off.
     async fn until_more_is_needless(&self, shunned: &BTreeSet<SegmentId>) {
         loop {
             self.node.lookout.news().await;
+            let is_early = |(schedule, &window)| !is_late(&schedule, window, self.node.best_unix_ms());
+            while self.schedule().zip(self.job.windows.last()).is_some_and(is_early) {
+                sleep(LOOK_INTERVAL).await;
+            }
             let Some(input) = self.input().await else { continue };
             // Results are turned into rows on whichever segments keep them.
             let is_used = |&it: &SegmentId| {
@@ -76,23 +86,30 @@ impl Hindrance<'_> {
         }
     }
 
-    pub async fn check_manifests(&self) {
+    pub async fn check_manifests(&self, is_repeat: bool) {
         let id = self.job.id.clone();
         let manifests = self.lead.study(move |state| state.with_files(|it| it.pinned_input(&id)).1).await;
-        self.check_packs(manifests.iter().map(|it| it.stored.object.clone()).collect()).await;
+        self.check_packs(manifests.iter().map(|it| it.stored.object.clone()).collect(), is_repeat).await;
     }
 
-    async fn check_input(&self) {
+    async fn check_input(&self, is_repeat: bool) {
         let Some(PinnedInput { files, results, .. }) = self.input().await else { return };
         let outputs = results.values().flatten().flat_map(|bundle| bundle.objects().cloned());
         let objects = Vec::from_iter(outputs.chain(files.into_values().flatten().flat_map(|file| file.objects)));
-        self.check_packs(objects).await;
+        self.check_packs(objects, is_repeat).await;
     }
 
     /// It outlasts the job, since the one that takes its place needs the answer.
-    async fn check_packs(&self, objects: Vec<Object>) {
+    async fn check_packs(&self, objects: Vec<Object>, is_repeat: bool) {
         let lookout = self.node.lookout.clone();
-        _ = tokio::spawn(async move { lookout.check_packs(&objects).await }).await;
+        let check = async move {
+            if is_repeat {
+                lookout.check_packs_lent_to_poor(objects).await
+            } else {
+                lookout.check_packs(&objects).await
+            }
+        };
+        _ = tokio::spawn(check).await;
     }
 
     /// It is large and seldom needed, so it is read anew each time.

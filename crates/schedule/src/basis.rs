@@ -1,9 +1,10 @@
 //! What rounds and live results go by: the log on its leader, and on an island what the boxes in reach know.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::pending;
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use xorcast_catalog::{Leadership, PinnedInput, RankedSchedule, Schedule, State};
 use xorcast_live::{Gathered, Island};
 use xorcast_model::{Digest, Moment, NodeId, Object, SegmentId, Window, wire};
@@ -128,14 +129,31 @@ impl Basis<'_> {
             let files = schedule.tables.iter().filter(|it| !is_lookup(it)).map(|it| (it.clone(), named(it)));
             Some(Gathered { input, files: BTreeMap::from_iter(files) })
         };
-        let Gathered { mut input, mut files } = lead.study_files(gather).await.ok()??;
-        // Lookup tables are always read whole.
+        let gathered = lead.study_files(gather).await.ok()??;
+        let mut input = Input { gathered, unfit: BTreeSet::new(), as_of_unix_ms: None };
+        self.leave_out_unfit(scheduler, &mut input);
+        Some(input)
+    }
+
+    /// Lookup tables are always read whole.
+    pub fn leave_out_unfit(
+        self,
+        scheduler: &Scheduler,
+        Input { gathered: Gathered { input, files }, unfit, .. }: &mut Input,
+    ) {
         let mut readings = Vec::from_iter(input.files.iter_mut().filter(|it| files.contains_key(it.0)).map(|it| it.1));
         let reach = scheduler.lookout.reach(scheduler.host.least_faults_max());
-        let unfit = reach.unfit_for_rounds(readings.iter().flat_map(|files| files.iter()));
+        // The boxes in reach have vouched for an island's files.
+        let judged = readings.iter().flat_map(|files| files.iter()).filter(|_| matches!(self, Self::Log(_)));
+        unfit.extend(reach.unfit_for_rounds(judged));
         readings.iter_mut().for_each(|files| files.retain(|file| !unfit.contains(&file.segment)));
         files.values_mut().for_each(|files| files.retain(|file| !unfit.contains(&file.segment)));
-        Some(Input { gathered: Gathered { input, files }, unfit, as_of_unix_ms: None })
+    }
+
+    /// A round without a segment moves its keys to another, and the next would move them back.
+    pub fn is_unsettled(self, scheduler: &Scheduler) -> bool {
+        matches!(self, Self::Log(_))
+            && !scheduler.lookout.unsettled_segments(scheduler.host.least_faults_max()).is_empty()
     }
 
     /// Whether one of these schedules is about to make its newest window's first result or is at it before the deadline, or
@@ -155,28 +173,29 @@ impl Basis<'_> {
         })
     }
 
-    /// Resolves when work over this input had better begin again. The boxes are asked what is overdue if it takes long,
-    /// and it is given up once a further segment is found poor.
-    pub async fn until_hindered(self, scheduler: &Scheduler, input: &Input) {
-        let until_more_are_poor = async {
-            sleep(ROUND_PATIENCE.mul_f64(scheduler.link.slowness())).await;
-            while scheduler.lookout.poor_segments().is_subset(&input.unfit) {
-                scheduler.lookout.raise(Alarm::Slow);
-                sleep(LOOK_INTERVAL).await;
-            }
-        };
-        match self {
-            Self::Log(_) => until_more_are_poor.await,
-            Self::Island(_) => _ = timeout(ISLAND_WORK_MAX, until_more_are_poor).await,
+    /// Resolves once work over this input waits for a poor segment. The boxes are asked what is overdue if it takes long.
+    pub async fn until_held_up(self, scheduler: &Scheduler, input: &Input) {
+        sleep(ROUND_PATIENCE.mul_f64(scheduler.link.slowness())).await;
+        while scheduler.lookout.poor_segments().is_subset(&input.unfit) {
+            scheduler.lookout.raise(Alarm::Slow);
+            sleep(LOOK_INTERVAL).await;
         }
     }
 
-    /// After work has failed, so that the next goes without what is lost.
-    pub async fn check_packs(self, scheduler: &Scheduler, Input { gathered, .. }: &Input) {
+    pub async fn until_hopeless(self) {
+        match self {
+            Self::Log(_) => pending().await,
+            Self::Island(_) => sleep(ISLAND_WORK_MAX).await,
+        }
+    }
+
+    /// So that the next work goes without what is lost.
+    pub async fn check_packs(self, scheduler: &Scheduler, Input { gathered, .. }: &Input, has_failed: bool) {
         let objects = |input: &PinnedInput, table: &String| Vec::<Object>::from_iter(input.objects(table).cloned());
         let of = |tables: Vec<&String>| Vec::from_iter(tables.into_iter().flat_map(|it| objects(&gathered.input, it)));
         match self {
-            Self::Log(_) => scheduler.lookout.check_packs(&of(gathered.files.keys().collect())).await,
+            Self::Log(_) if has_failed => scheduler.lookout.check_packs(&of(gathered.files.keys().collect())).await,
+            Self::Log(_) => scheduler.lookout.check_packs_lent_to_poor(of(gathered.files.keys().collect())).await,
             Self::Island(island) => island.check_packs(&of(gathered.input.files.keys().collect())).await,
         }
     }

@@ -6,6 +6,7 @@
 //! ```
 
 use xorcast_catalog::Schedule;
+use xorcast_model::Window;
 
 /// Or half a window, if that is less.
 const DEFAULT_MS: i64 = 60_000;
@@ -50,6 +51,11 @@ impl Deadline {
     pub(crate) fn late_ms(self) -> i64 {
         self.ms - RESERVE_MS.clamp(self.ms / 3, self.ms / 2)
     }
+}
+
+/// Whether the window has come to its cut-off.
+pub fn is_late(schedule: &Schedule, window: Window, now_unix_ms: i64) -> bool {
+    now_unix_ms >= window.close_unix_ms(schedule.window_s) + Deadline::of(schedule).late_ms()
 }
 
 /// A long grace outweighs only the default deadline.

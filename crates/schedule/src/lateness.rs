@@ -13,7 +13,7 @@ use xorcast_catalog::{Gaps, Job, Manifests, Position, RankedSchedule, Rule, Stat
 use xorcast_model::{Moment, Window};
 
 use crate::cutoff::{Access, Alarm, Reach};
-use crate::deadline::Deadline;
+use crate::deadline::{Deadline, is_late};
 use crate::due::Outlook;
 use crate::obstacles::{Obstacles, Part, Portion};
 
@@ -138,7 +138,7 @@ impl Outlook<'_> {
     }
 
     pub(crate) fn is_late(&self, of: &RankedSchedule, window: Window) -> bool {
-        self.now_unix_ms >= window.close_unix_ms(of.schedule.window_s) + Deadline::of(&of.schedule).late_ms()
+        is_late(&of.schedule, window, self.now_unix_ms)
     }
 
     /// Whether a job without the slow input would be of use.
@@ -215,7 +215,9 @@ impl Outlook<'_> {
     pub(crate) fn course(&self, of: &RankedSchedule, job: &Job) -> Course {
         let Some(&window) = job.windows.last() else { return Course::Clear };
         let range = self.state.with_forecasts(&of.name, window, job.pin.range.as_ref());
-        let obstacles = self.obstacles(job.pin.tables.keys(), window, range.as_ref());
+        let mut obstacles = self.obstacles(job.pin.tables.keys(), window, range.as_ref());
+        let unsettled = &self.verdicts.reach.unsettled;
+        obstacles.0.retain(|it| !matches!(it.part, Part::Files(segment, _) if unsettled.contains(&segment)));
         if !obstacles.are_missing_from(job, Access::Unreadable) || self.state.has_written_off_input(job) {
             return Course::Stuck;
         } else if obstacles.are_missing_from(job, Access::Slow) {

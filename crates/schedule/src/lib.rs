@@ -40,7 +40,7 @@ use xorcast_net::Link;
 pub use admission::{Career, Queued, is_first_schedule_pressed, queue};
 pub use close::is_quiet_for;
 pub use cutoff::{Lookout, Reach};
-pub use deadline::Deadline;
+pub use deadline::{Deadline, is_late};
 pub use due::{backlog, due_commands};
 pub use needs::needed_input;
 
@@ -124,7 +124,7 @@ impl Scheduler {
         tokio::join!(biased;
             self.run_on_islands(),
             self.lookout.watch_segments(self.faults_max, coordinates),
-            self.lookout.watch_unrest(),
+            self.lookout.watch_unrest(|| self.host.least_faults_max()),
             self.live.set_apart(apart),
         );
     }

@@ -17,7 +17,7 @@ use xorcast_net::Link;
 use crate::basis::{Basis, Input, Taken};
 use crate::pace::{Outlook, Pace};
 use crate::publisher::{Publisher, Rounds};
-use crate::turn::Turn;
+use crate::turn::{Break, Turn};
 use crate::{RECENT_WINDOWS, Scheduler};
 
 pub(crate) const LOOK_INTERVAL: Duration = Duration::from_millis(100);
@@ -163,11 +163,14 @@ async fn round_if_due(
         window_ms: i64::from(schedule.window_s) * 1000,
     };
     let (began, now_unix_ms) = (Instant::now(), turn.unix_ms());
-    if !pace.is_due(&outlook, now_unix_ms) || turn.must_yield(window) || must_make_way() {
+    if !pace.is_due(&outlook, now_unix_ms)
+        || turn.must_yield(window)
+        || must_make_way()
+        || basis.is_unsettled(scheduler)
+    {
         return None;
     }
-    let (input, is_hurried) = (turn.input(window, is_watched).await?, pace.is_hurried(&outlook, now_unix_ms));
-    let key = Digest::of(&wire::encode(&(series, scheduler.link.id(), changed_at, now_unix_ms)));
+    let (mut input, is_hurried) = (turn.input(window, is_watched).await?, pace.is_hurried(&outlook, now_unix_ms));
     let busiest = airtimes(&scheduler.link, &input.gathered.input).into_values().max().unwrap_or_default();
     let is_air_short = pace.is_air_short(busiest, now_unix_ms);
     let round = |mut spec: JobSpec| {
@@ -180,7 +183,14 @@ async fn round_if_due(
         }
         worker.round(spec)
     };
-    let outcome = turn.work_unless(must_make_way, key, window, &input, round).await;
+    let outcome = loop {
+        let key = Digest::of(&wire::encode(&(series, scheduler.link.id(), changed_at, turn.unix_ms())));
+        match turn.work_unless(must_make_way, key, window, &input, round).await {
+            // The same files, so that the other segments have nothing to do but finish.
+            Err(Break::HeldUp) => basis.leave_out_unfit(scheduler, &mut input),
+            outcome => break outcome.ok(),
+        }
+    };
     if outcome.is_none() && must_make_way() {
         return None;
     }

@@ -20,6 +20,15 @@ pub(crate) struct Turn<'a> {
     pub began: (Instant, i64),
 }
 
+/// Why work has ended without an outcome.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Break {
+    Yielded,
+    /// By a poor segment. The others keep what they have done.
+    HeldUp,
+    Hopeless,
+}
+
 impl Turn<'_> {
     pub fn ranked(&self) -> &RankedSchedule {
         self.schedules.last().expect("a turn is some schedule's")
@@ -37,7 +46,7 @@ impl Turn<'_> {
         self.basis.input(self.scheduler, &self.ranked().schedule, window, self.unix_ms(), needs_names).await
     }
 
-    /// Runs a round or a job. `None` if it was given up, to yield or because it was hindered.
+    /// Runs a round or a job. `None` if it has come to a [`Break`].
     pub async fn work<T, F>(
         &self,
         key: Digest,
@@ -48,7 +57,7 @@ impl Turn<'_> {
     where
         F: Future<Output = Result<T, JobError>>,
     {
-        self.work_unless(|| false, key, window, input, run).await
+        self.work_unless(|| false, key, window, input, run).await.ok()
     }
 
     pub async fn work_unless<T, F>(
@@ -58,7 +67,7 @@ impl Turn<'_> {
         window: Window,
         input: &Input,
         run: impl FnOnce(JobSpec) -> F,
-    ) -> Option<Result<T, JobError>>
+    ) -> Result<Result<T, JobError>, Break>
     where
         F: Future<Output = Result<T, JobError>>,
     {
@@ -73,13 +82,14 @@ impl Turn<'_> {
             }
         };
         let outcome = tokio::select! { biased;
-            outcome = Urgency::Early.scope(run(spec)) => Some(outcome),
-            () = pressed => None,
-            () = self.basis.until_hindered(self.scheduler, input) => None,
+            outcome = Urgency::Early.scope(run(spec)) => Ok(outcome),
+            () = pressed => Err(Break::Yielded),
+            () = self.basis.until_held_up(self.scheduler, input) => Err(Break::HeldUp),
+            () = self.basis.until_hopeless() => Err(Break::Hopeless),
         };
         self.worker.release(key);
-        if !matches!(outcome, Some(Ok(_))) && !must_yield() {
-            self.basis.check_packs(self.scheduler, input).await;
+        if !matches!(outcome, Ok(Ok(_))) && !must_yield() {
+            self.basis.check_packs(self.scheduler, input, !matches!(outcome, Err(Break::HeldUp))).await;
         }
         outcome
     }

@@ -125,7 +125,7 @@ impl Endpoint {
         self.context.health.lossy()
     }
 
-    pub fn overdue(&mut self) -> Vec<(NodeId, crate::Overdue)> {
+    pub fn overdue(&mut self) -> Vec<(std::time::Duration, NodeId, crate::Overdue)> {
         self.context.sending.delays.overdue(self.context.courier.now())
     }
 

@@ -9,7 +9,7 @@ use super::clock::Time;
 use super::courier::Courier;
 use crate::Overdue;
 
-/// A box answers a poll at once, however busy its segment. So this much beyond two round trips means lost frames.
+/// A box answers a poll at once, however busy its segment. So this much beyond two round trips means lost frames, or a stall.
 const SILENCE_MIN: Duration = Duration::from_millis(240);
 const TRANSFER_TIME_MIN: Duration = Duration::from_secs(2);
 const MEMORY: Duration = Duration::from_secs(8);
@@ -55,11 +55,11 @@ impl Delays {
         }
     }
 
-    /// The latest first.
-    pub fn overdue(&mut self, now: Time) -> Vec<(NodeId, Overdue)> {
+    /// Each with the time since it last was, the latest first.
+    pub fn overdue(&mut self, now: Time) -> Vec<(Duration, NodeId, Overdue)> {
         self.overdue_at.retain(|_, at| now < *at + MEMORY);
-        let mut overdue = Vec::from_iter(self.overdue_at.keys().copied());
-        overdue.sort_by_key(|it| std::cmp::Reverse(self.overdue_at[it]));
+        let mut overdue = Vec::from_iter(self.overdue_at.iter().map(|(&(node, why), &at)| (now - at, node, why)));
+        overdue.sort_unstable();
         overdue
     }
 }

@@ -1,14 +1,21 @@
 //! Names a few segments without which nothing is overdue. It owns no clock and no socket.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use xorcast_model::{Grid, NodeId, SegmentId};
+use xorcast_net::Trials;
+
+/// A large segment's waits may need the boxes of several small ones to be disjoint.
+const TRIED_ROUTES_MAX: usize = 3;
 
 /// Two boxes with an overdue message between them, so one of them is at fault, or their route. A box that has not
 /// answered stands at both ends.
 pub(super) type Wait = [NodeId; 2];
 /// From one segment to another.
-pub(super) type Route = [SegmentId; 2];
+type Route = [SegmentId; 2];
+type Routes = BTreeMap<Route, Vec<Wait>>;
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Cover {
@@ -36,16 +43,9 @@ impl View<'_> {
         BTreeSet::from_iter(alive.map(|(_, member)| member.segment)).len()
     }
 
-    /// Each segment that has too few waits to be named adds its worst route to `doubted`.
-    pub fn cover(&self, waits: &BTreeSet<Wait>, doubted: &mut BTreeSet<Route>) -> Cover {
-        // Each way round, with the first segment's box first.
-        let mut routes = BTreeMap::<Route, Vec<Wait>>::new();
-        let waits = Vec::from_iter(waits.iter().filter(|wait| !wait.iter().any(|it| self.dead.contains(it))));
-        for [a, b] in BTreeSet::from_iter(waits.iter().flat_map(|&&[a, b]| [[a, b], [b, a]])) {
-            if let Some(ends) = self.grid.segment_of(a).zip(self.grid.segment_of(b)) {
-                routes.entry(ends.into()).or_default().push([a, b]);
-            }
-        }
+    /// Each segment that has waits of its own to explain is added to `trials`, with its worst routes.
+    pub fn cover(&self, waits: &BTreeSet<Wait>, trials: &mut Trials) -> Cover {
+        let routes = self.routes(waits);
         if self.waits_alone(&routes) {
             return Cover::Own;
         }
@@ -53,15 +53,39 @@ impl View<'_> {
         let mut named = BTreeSet::new();
         while let Some((is_proven, worst)) = self.worst(&weights, &routes) {
             named.extend(is_proven.then_some(worst));
-            let unclear = weights.iter().filter(|(route, _)| !is_proven && route[0] == worst && route[1] != worst);
-            doubted.extend(unclear.max_by_key(|&(route, weight)| (weight, route[1] != self.own)).map(|it| *it.0));
+            let far = weights.iter().filter(|(route, _)| route[0] == worst && route[1] != worst);
+            // Of equal ones, each segment takes others.
+            let far = far.sorted_by_key(|&(&[_, to], weight)| (Reverse(weight), to == self.own, to < worst));
+            let mut tried = Vec::from_iter(far.map(|(route, _)| route[1]).take(TRIED_ROUTES_MAX));
+            tried.extend((is_proven && tried.is_empty()).then_some(self.own));
+            trials.extend((!tried.is_empty()).then_some((worst, tried)));
             weights.retain(|route, _| !route.contains(&worst));
         }
-        if self.are_most_late(&named, &waits) { Cover::MostAreLate } else { Cover::Few(named) }
+        if self.are_most_late(&named, waits) { Cover::MostAreLate } else { Cover::Few(named) }
+    }
+
+    /// Those of the suspects that these waits prove poor, without any wait for another of them.
+    pub fn proven_among(&self, suspects: &BTreeSet<SegmentId>, waits: &BTreeSet<Wait>) -> BTreeSet<SegmentId> {
+        let routes = self.routes(waits);
+        let is_proven =
+            |&segment: &SegmentId| self.is_proven(segment, &routes, |to| to == segment || !suspects.contains(&to));
+        suspects.iter().copied().filter(is_proven).collect()
+    }
+
+    /// The waits of the living, each way round, with the first segment's box first.
+    fn routes(&self, waits: &BTreeSet<Wait>) -> Routes {
+        let (mut routes, waits) =
+            (Routes::new(), waits.iter().filter(|wait| !wait.iter().any(|it| self.dead.contains(it))));
+        for [a, b] in BTreeSet::from_iter(waits.flat_map(|&[a, b]| [[a, b], [b, a]])) {
+            if let Some(ends) = self.grid.segment_of(a).zip(self.grid.segment_of(b)) {
+                routes.entry(ends.into()).or_default().push([a, b]);
+            }
+        }
+        routes
     }
 
     /// Whether the asker's segment waits for more than s boxes, on most segments, that no other waits for.
-    fn waits_alone(&self, routes: &BTreeMap<Route, Vec<Wait>>) -> bool {
+    fn waits_alone(&self, routes: &Routes) -> bool {
         let far_ends = |is_from_here: bool| {
             let far = routes.iter().filter(|([from, to], _)| from != to && *to != self.own);
             let chosen = far.filter(|(route, _)| (route[0] == self.own) == is_from_here);
@@ -73,47 +97,44 @@ impl View<'_> {
     }
 
     /// Of the other segments, that with most waits, and whether those prove it poor.
-    fn worst(
-        &self,
-        weights: &BTreeMap<Route, usize>,
-        routes: &BTreeMap<Route, Vec<Wait>>,
-    ) -> Option<(bool, SegmentId)> {
+    fn worst(&self, weights: &BTreeMap<Route, usize>, routes: &Routes) -> Option<(bool, SegmentId)> {
         let mut guilts = BTreeMap::<_, usize>::new();
         for (route, weight) in weights.iter().filter(|(route, _)| route[0] != self.own) {
             *guilts.entry(route[0]).or_default() += weight;
         }
         let most = *guilts.values().max()?;
-        let judge = |segment| {
-            let own = weights.keys().filter(|route| route[0] == segment).flat_map(|route| routes[route].clone());
-            // A box that is silent or was down is at fault itself, and says nothing against those that wait for it.
-            let is_silent = |node: NodeId| {
-                let silent = self.grid.segment_of(node).and_then(|it| routes.get(&[it, it]));
-                silent.is_some_and(|waits| waits.contains(&[node, node]))
-            };
-            let own =
-                own.filter(|&[node, other]| node == other || !(is_silent(other) || self.returned.contains(&other)));
-            (self.is_proven(segment, &Vec::from_iter(own)), segment)
-        };
+        let judge = |segment| (self.is_proven(segment, routes, |to| weights.contains_key(&[segment, to])), segment);
         guilts.into_iter().filter(|it| it.1 == most).map(|it| judge(it.0)).max()
     }
 
-    /// No s faulty boxes could explain its waits and its dead, or each of its boxes has its own.
-    fn is_proven(&self, segment: SegmentId, waits: &[Wait]) -> bool {
-        let (late, boxes) = (disjoint(waits), self.grid.nodes_on(segment).count());
+    /// No s faulty boxes could explain its dead and its waits for the segments that `count`, or each of its boxes has its own.
+    fn is_proven(&self, segment: SegmentId, routes: &Routes, count: impl Fn(SegmentId) -> bool) -> bool {
+        let own = routes.range([segment, SegmentId(0)]..=[segment, SegmentId(u16::MAX)]).filter(|it| count(it.0[1]));
+        // A box that is silent or was down is at fault itself, and says nothing against those that wait for it.
+        let is_silent = |node: NodeId| {
+            let silent = self.grid.segment_of(node).and_then(|it| routes.get(&[it, it]));
+            silent.is_some_and(|waits| waits.contains(&[node, node]))
+        };
+        let is_telling = |&[node, other]: &Wait| node == other || !(is_silent(other) || self.returned.contains(&other));
+        let waits = Vec::from_iter(own.flat_map(|it| it.1).copied().filter(is_telling));
+        let (late, boxes) = (disjoint(&waits), self.grid.nodes_on(segment).count());
         let dead = self.grid.nodes_on(segment).filter(|it| self.dead.contains(it)).count();
-        late > self.faults_max || (late + dead > self.faults_max.min(boxes - 1) && 2 * late > boxes - dead)
+        late > self.faults_max
+            || (late + dead > self.faults_max.min(boxes.saturating_sub(1)) && 2 * late > boxes - dead)
     }
 
     /// Most segments are named, or most boxes of the rest wait for each other.
-    fn are_most_late(&self, named: &BTreeSet<SegmentId>, waits: &[&Wait]) -> bool {
-        let is_left = |node: &NodeId| self.grid.segment_of(*node).is_some_and(|it| !named.contains(&it));
+    fn are_most_late(&self, named: &BTreeSet<SegmentId>, waits: &BTreeSet<Wait>) -> bool {
+        let is_left = |node: &NodeId| {
+            !self.dead.contains(node) && self.grid.segment_of(*node).is_some_and(|it| !named.contains(&it))
+        };
         let mut waiting = BTreeSet::new();
         for wait in waits.iter().filter(|it| it.iter().all(is_left)) {
             if !wait.iter().any(|it| waiting.contains(it)) {
-                waiting.extend(**wait);
+                waiting.extend(*wait);
             }
         }
-        let left = self.grid.nodes().filter(|it| is_left(it) && !self.dead.contains(it)).count();
+        let left = self.grid.nodes().filter(is_left).count();
         2 * named.len() > self.segments_alive() || waiting.len() > (2 * self.faults_max).max(left / 2)
     }
 }

@@ -3,24 +3,30 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::Leadership;
-use xorcast_model::{Grid, SegmentId};
+use xorcast_model::{Grid, Object, SegmentId};
 use xorcast_net::{Lateness, Link};
 use xorcast_vault::Vault;
 
 use super::cover::{Cover, View};
 use super::packs::Witness;
 use super::poor::Complaints;
+use super::spells::Spells;
 use super::unrest::{RETURN_SPREAD, Unrest};
-use super::{Findings, Reach, older};
+use super::{Findings, Reach, cut_off_segments, older};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 const ALARM_LASTS: Duration = Duration::from_secs(1);
 /// Between two questions.
 const REST: Duration = Duration::from_millis(500);
+/// On a wide grid a question has a price, so the rest grows with each so many segments unless a verdict is near.
+const SEGMENTS_PER_REST: usize = 16;
+/// A segment that has seemed down for less may only have been late with its news.
+const ABSENCE_MIN: Duration = Duration::from_millis(1_500);
 /// While no work is late, but some segment is poor, or comes and goes.
 const CALM_REST: Duration = Duration::from_secs(2);
 
@@ -46,15 +52,16 @@ pub struct Lookout {
     complaints: Mutex<Complaints>,
     behind: Mutex<BTreeSet<String>>,
     unrest: Mutex<Unrest>,
+    absences: Mutex<Spells>,
     /// When this box last heard most voters again, after it had not.
     rejoined_at: Mutex<Option<Instant>>,
 }
 
 impl Lookout {
     pub fn new(link: Link, vault: Vault) -> Self {
-        let (findings, alarms, complaints, witnesses, behind, unrest, rejoined_at) = Default::default();
+        let (findings, alarms, complaints, witnesses, behind, unrest, absences, rejoined_at) = Default::default();
         older::answer_soundings(&link);
-        Self { link, vault, findings, alarms, complaints, witnesses, behind, unrest, rejoined_at }
+        Self { link, vault, findings, alarms, complaints, witnesses, behind, unrest, absences, rejoined_at }
     }
 
     pub fn reach(&self, least_faults_max: usize) -> Reach {
@@ -63,7 +70,28 @@ impl Lookout {
         if self.are_all_slow() {
             down.retain(|&node| self.unrest.lock().is_gone(node, Instant::now()));
         }
-        Reach { are_returning, ..Reach::new(self.link.grid(), down, self.findings.borrow().clone(), least_faults_max) }
+        let (findings, unsettled) = (self.findings.borrow().clone(), self.unsettled_segments(least_faults_max));
+        Reach { are_returning, unsettled, ..Reach::new(self.link.grid(), down, findings, least_faults_max) }
+    }
+
+    /// Those that seem cut off, but not for long enough to end or rearrange any work.
+    pub(crate) fn unsettled_segments(&self, faults_max: usize) -> BTreeSet<SegmentId> {
+        let (cut_off, patience) = (self.note_absences(faults_max), ABSENCE_MIN.mul_f64(self.link.slowness()));
+        &(&cut_off - &self.absences.lock().lasting(patience, Instant::now())) - &self.poor_segments()
+    }
+
+    fn note_absences(&self, faults_max: usize) -> BTreeSet<SegmentId> {
+        let cut_off = cut_off_segments(&self.link.grid(), &self.link.health().borrow().down, faults_max);
+        self.absences.lock().note(&cut_off, Instant::now());
+        cut_off
+    }
+
+    /// A sound segment's input may be left whole only with the packs of a poor one. Nothing else is asked about.
+    pub async fn check_packs_lent_to_poor(&self, mut objects: Vec<Object>) {
+        let (grid, poor) = (self.link.grid(), self.poor_segments());
+        let is_poor = |node| grid.segment_of(node).is_some_and(|it| poor.contains(&it));
+        objects.retain(|it| !it.placement.keepers.iter().map(|it| is_poor(it.node)).all_equal());
+        self.check_packs(&objects).await;
     }
 
     /// Those that this box has found badly joined to the others. Only a coordinator looks.
@@ -91,10 +119,11 @@ impl Lookout {
     }
 
     /// Never returns.
-    pub(crate) async fn watch_unrest(&self) {
+    pub(crate) async fn watch_unrest(&self, faults_max: impl Fn() -> usize) {
         let mut health = self.link.health();
         loop {
             self.unrest.lock().note(&health.borrow_and_update().down, Instant::now());
+            self.note_absences(faults_max());
             let Ok(()) = health.changed().await else { return };
         }
     }
@@ -158,20 +187,32 @@ impl Lookout {
                 !self.poor_segments().is_empty()
                     || !self.unrest.lock().restless_segments(&grid, Instant::now()).is_empty()
             };
+            let is_pressing = || self.is_raised(Alarm::Slow) || self.complaints.lock().has_open_case();
             let rested = asked_at.elapsed().div_f64(self.link.slowness());
             if !is_coordinator || grid.segments().len() < 2 {
+                *self.complaints.lock() = Complaints::default();
                 self.update(|findings| (findings.poor, findings.own_if_poor) = Default::default());
-            } else if (self.is_raised(Alarm::Slow) && rested >= REST) || (rested >= CALM_REST && is_troubled()) {
+            } else if rested >= self.rest(&grid) && (is_pressing() || (rested >= CALM_REST && is_troubled())) {
                 self.ask(&grid, faults_max).await;
                 asked_at = Instant::now();
             }
         }
     }
 
+    fn rest(&self, grid: &Grid) -> Duration {
+        let complaints = self.complaints.lock();
+        let is_verdict_near = complaints.has_open_case() || self.is_raised(Alarm::Late);
+        match is_verdict_near && !complaints.is_unsteady(Instant::now()) {
+            true => REST,
+            false => REST * grid.segments().len().div_ceil(SEGMENTS_PER_REST) as u32,
+        }
+    }
+
     async fn ask(&self, grid: &Grid, faults_max: usize) {
         let Some(own) = grid.segment_of(self.link.id()) else { return };
-        let doubted = self.complaints.lock().take_doubted();
-        let (mut answers, now) = (self.link.ask_what_is_overdue(&doubted).await, Instant::now());
+        let trials = self.complaints.lock().take_trials();
+        let (answers, now) = (self.link.ask_what_is_overdue(&trials).await, Instant::now());
+        let (is_overloaded, mut answers) = (answers.is_none() || self.are_all_slow(), answers.unwrap_or_default());
         let (known, is_cut_off_due) = (self.poor_segments(), self.is_raised(Alarm::Late));
         let down = self.link.health().borrow().down.clone();
         let (fickle, dead): (BTreeSet<_>, _) = down.iter().partition(|&&it| self.unrest.lock().has_come_back(it, now));
@@ -184,19 +225,15 @@ impl Lookout {
             |node| self.link.is_up(node) && !self.unrest.lock().has_just_come_back(node, now),
             now,
         );
-        let cover = complaints.judge(&view, is_cut_off_due);
-        tracing::debug!(asker = %self.link.id(), ?cover, is_cut_off_due, "asked what is overdue");
         let restless = self.unrest.lock().restless_segments(grid, now).len();
-        let cover = match cover {
-            _ if self.are_all_slow() => Cover::MostAreLate,
+        let cover = match complaints.suspect(&view, is_cut_off_due) {
+            _ if is_overloaded => Cover::MostAreLate,
             // From behind a bad uplink, the others take turns to seem up and late.
             Cover::Few(_) if 2 * restless > view.segments_alive() + 1 => Cover::Own,
             cover => cover,
         };
         let mut poor = if self.is_raised(Alarm::CutOff) { known.clone() } else { BTreeSet::new() };
-        if let Cover::Few(few) = &cover {
-            poor.extend(few);
-        }
+        poor.extend(complaints.judge(&view, &cover, is_cut_off_due, now));
         if poor != known {
             tracing::warn!(?poor, "the segments that are badly joined to the others have changed");
         }

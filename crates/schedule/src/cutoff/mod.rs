@@ -3,6 +3,7 @@
 //! Three things count against a keeper: it is down, it has said that it lacks its pack, or its segment is *poor*, which means
 //! badly joined to the others. When work is late, `lookout` asks the keepers for their `packs`, and all boxes which of their
 //! messages are overdue. `poor` keeps those answers, and `cover` names the fewest segments that explain them.
+//! Only trouble that lasts ends any work, and `spells` says how long that is.
 //! All of this decides only what a job is asked to read. What its result is called follows from the log.
 
 mod cover;
@@ -10,6 +11,7 @@ mod lookout;
 mod older;
 mod packs;
 mod poor;
+mod spells;
 mod unrest;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -49,17 +51,24 @@ pub struct Reach {
     has_trouble: bool,
     /// A job over what the first few boxes have whole would be short, and out of date at once.
     are_returning: bool,
+    /// See [`Lookout::unsettled_segments`].
+    pub(crate) unsettled: BTreeSet<SegmentId>,
+}
+
+fn cut_off_segments(grid: &Grid, down: &BTreeSet<NodeId>, faults_max: usize) -> BTreeSet<SegmentId> {
+    let mut away = BTreeMap::<_, usize>::new();
+    down.iter().filter_map(|&node| grid.segment_of(node)).for_each(|it| *away.entry(it).or_default() += 1);
+    away.retain(|&segment, away| {
+        *away > faults_max || (down.len() > faults_max && *away == grid.nodes_on(segment).count())
+    });
+    away.into_keys().collect()
 }
 
 impl Reach {
     /// `faults_max` is the least that any input was stored to survive.
     pub(crate) fn new(grid: Arc<Grid>, down: BTreeSet<NodeId>, findings: Findings, faults_max: usize) -> Self {
-        let is_cut_off = |segment| {
-            let away = grid.nodes_on(segment).filter(|node| down.contains(node)).count();
-            away > faults_max || away == grid.nodes_on(segment).count()
-        };
-        let has_cut_off = down.len() > faults_max && grid.segments().into_iter().any(is_cut_off);
-        Self { has_trouble: has_cut_off || findings != Findings::default(), grid, down, findings, are_returning: false }
+        let has_trouble = !cut_off_segments(&grid, &down, faults_max).is_empty() || findings != Findings::default();
+        Self { has_trouble, grid, down, findings, are_returning: false, unsettled: BTreeSet::new() }
     }
 
     /// Nothing is known that would be worth a look at each file. If a job fails all the same, its packs are checked.

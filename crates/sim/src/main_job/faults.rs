@@ -6,7 +6,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
-use xorcast_model::NodeId;
+use xorcast_model::{NodeId, SegmentId};
 use xorcast_node::api;
 
 use super::timeline::Step;
@@ -17,6 +17,8 @@ const FAULT_SPAN: Duration = Duration::from_millis(500);
 const SLOW_SHARE: f64 = 0.1;
 const STALLED_SHARE: f64 = 0.05;
 const STALL_TIME: Duration = Duration::from_secs(2);
+const HICCUP_MS: std::ops::Range<i64> = 200..1_000;
+const CHOKED_BITS_PER_SECOND: u64 = 100_000;
 const LOSSY_UPLINK_LOSS: f64 = 0.8;
 
 #[derive(Clone, Copy, Debug)]
@@ -62,6 +64,29 @@ impl Trial<'_> {
         self.world.processors[&leader].set_cores(self.job.cores * STALLED_SHARE);
         sleep(STALL_TIME).await;
         self.world.processors[&leader].set_cores(self.job.cores);
+    }
+
+    /// As where a segment's boxes share a machine with other guests. Every part draws the same.
+    pub async fn hiccup(&self, segment: SegmentId) {
+        let (world, Some(mean_s)) = (self.world, self.job.hiccups) else { return };
+        let rng = &mut SmallRng::seed_from_u64(world.scenario.seed << 16 | u64::from(segment.0));
+        let mut at_unix_ms =
+            self.close_unix_ms - i64::from(self.job.windows * self.job.files * self.job.file_gap) * 1000;
+        loop {
+            let (begins_unix_ms, is_stall) =
+                (at_unix_ms + rng.random_range(0..2_000 * i64::from(mean_s)), rng.random());
+            at_unix_ms = begins_unix_ms + rng.random_range(HICCUP_MS);
+            for (unix_ms, is_on) in [(begins_unix_ms, true), (at_unix_ms, false)] {
+                until(world, unix_ms).await;
+                let is_spared = |node: &NodeId| self.part.has(segment) && !self.board().struck_at.contains_key(node);
+                let boxes = world.scenario.grid.nodes_on(segment).filter(is_spared);
+                match (is_stall, is_on) {
+                    (true, true) => boxes.for_each(|node| world.network.pause(node)),
+                    (true, false) => boxes.for_each(|node| world.network.resume(node)),
+                    (false, _) => world.network.set_uplink_rate(segment, is_on.then_some(CHOKED_BITS_PER_SECOND)),
+                }
+            }
+        }
     }
 
     pub fn withdrawn_name(&self) -> Option<String> {

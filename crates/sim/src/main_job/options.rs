@@ -57,6 +57,9 @@ pub struct MainJob {
     /// So many seconds before the close, the leader has a twentieth of its share for 2 s. That counts as no fault
     #[arg(long, value_name = "SECONDS", value_delimiter = ',')]
     pub stall_leader: Vec<u32>,
+    /// Each segment has one about every so many seconds: it stalls, or its uplink chokes, for up to a second. That counts as no fault
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+    pub hiccups: Option<u32>,
     /// Just before the last files, an operator withdraws one box's first
     #[arg(long)]
     pub withdraw: bool,

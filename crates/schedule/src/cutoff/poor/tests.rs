@@ -42,11 +42,34 @@ impl Site {
         _ = timeout(Duration::from_secs(4), join_all(pulls)).await;
     }
 
-    /// Before the cut-off, and at it.
+    async fn ask(&self, complaints: &mut Complaints) {
+        let answers = self.links[0].ask_what_is_overdue(&complaints.take_trials()).await;
+        complaints.note(answers.unwrap(), |_| true, Instant::now());
+    }
+
+    /// The suspects before the cut-off, and at it.
     async fn covers(&self) -> [Cover; 2] {
         let (mut complaints, grid) = (Complaints::default(), self.network.grid());
-        complaints.note(self.links[0].ask_what_is_overdue(&[]).await, |_| true, Instant::now());
-        [false, true].map(|is_due| complaints.judge(&view(&grid), is_due))
+        self.ask(&mut complaints).await;
+        [false, true].map(|is_due| complaints.suspect(&view(&grid), is_due))
+    }
+
+    /// All that are poor at any of so many questions.
+    async fn ever_poor(&self, questions: usize, is_cut_off_due: bool) -> Vec<u16> {
+        let (mut complaints, grid, mut poor) = (Complaints::default(), self.network.grid(), BTreeSet::new());
+        for _ in 0..questions {
+            self.ask(&mut complaints).await;
+            let suspects = complaints.suspect(&view(&grid), is_cut_off_due);
+            poor.extend(complaints.judge(&view(&grid), &suspects, is_cut_off_due, Instant::now()));
+            sleep(Duration::from_millis(500)).await;
+        }
+        poor.into_iter().map(|it| it.0).collect()
+    }
+
+    async fn pause_for(&self, nodes: std::ops::Range<u16>, ms: u64) {
+        nodes.clone().for_each(|node| self.network.pause(NodeId(node)));
+        sleep(Duration::from_millis(ms)).await;
+        nodes.for_each(|node| self.network.resume(NodeId(node)));
     }
 }
 
@@ -59,7 +82,7 @@ fn few(segments: &[u16]) -> Cover {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_question_to_many_thin_segments_takes_little_air() {
+async fn a_question_to_many_thin_segments_takes_little_air_and_blames_only_the_poor_ones() {
     let site = Site::new(Grid::uniform(80, 5), 1, 5_000_000).await;
     site.covers().await;
     let bytes = || [0, 30].map(|it| site.network.traffic(SegmentId(it)).bytes);
@@ -67,13 +90,20 @@ async fn a_question_to_many_thin_segments_takes_little_air() {
     assert_eq!(site.covers().await, [few(&[]), few(&[])]);
     let spent = [bytes()[0] - before[0], bytes()[1] - before[1]];
     assert!(spent[0] < 40_000 && spent[1] < 5_000, "{spent:?}");
+
+    site.network.set_uplink_loss(SegmentId(30), 0.8);
+    site.network.set_route_loss(SegmentId(0), SegmentId(50), 1.0);
+    let mut found = BTreeSet::from_iter(site.ever_poor(6, false).await);
+    // One that seems dark is left out as well.
+    found.extend((0..80).filter(|it| (0..5).all(|nth| !site.links[0].is_up(NodeId(5 * it + nth)))));
+    assert_eq!(found, [30, 50].into());
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_uplink_that_loses_half_is_found_and_no_other_is_blamed() {
     let mut found = 0;
     for seed in 0..60 {
-        let site = Site::new(Grid::uniform([3, 5, 8][seed % 3], 4), seed as u64, 20_000_000).await;
+        let site = Site::new(Grid::uniform([3, 5, 12][seed % 3], 4), seed as u64, 20_000_000).await;
         site.pull(|_| 3).await;
         site.network.set_uplink_loss(SegmentId(seed as u16 % 2), 0.5);
         site.pull(|_| 3).await;
@@ -96,7 +126,7 @@ async fn far_segments_are_not_poor_until_their_route_is() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_busy_segment_is_poor_only_at_the_cut_off_and_only_if_most_are_not() {
+async fn a_busy_segment_is_suspected_only_at_the_cut_off_and_only_if_most_are_not() {
     for (segments, busy, at_cut_off) in [(5, 3..4, few(&[3])), (5, 0..5, few(&[])), (2, 0..2, few(&[]))] {
         let site = Site::new(Grid::uniform(segments, 4), 1, 5_000_000).await;
         site.pull(|segment| if busy.contains(&segment.0) { 200 } else { 0 }).await;
@@ -114,7 +144,7 @@ async fn relays_that_stop_just_as_they_are_asked_do_not_make_their_segment_poor(
 
 #[tokio::test(start_paused = true)]
 async fn one_wait_on_a_route_is_followed_up_until_it_is_clear_who_is_at_fault() {
-    for (is_route_bad, expected) in [(true, few(&[3])), (false, few(&[]))] {
+    for (is_route_bad, expected) in [(true, vec![3]), (false, vec![])] {
         let site = Site::new(Grid::uniform(4, 4), 1, 20_000_000).await;
         site.pull(|_| 3).await;
         if is_route_bad {
@@ -125,13 +155,30 @@ async fn one_wait_on_a_route_is_followed_up_until_it_is_clear_who_is_at_fault() 
         }
         _ = timeout(Duration::from_secs(2), site.links[8].call(NodeId(12), PULL, Class::Plain, vec![0; 50].into()))
             .await;
-        let (mut complaints, mut cover) = (Complaints::default(), few(&[]));
-        for _ in 0..6 {
-            let answers = site.links[0].ask_what_is_overdue(&complaints.take_doubted()).await;
-            complaints.note(answers, |_| false, Instant::now());
-            cover = complaints.judge(&view(&site.network.grid()), false);
-            sleep(Duration::from_millis(500)).await;
-        }
-        assert_eq!(cover, expected);
+        assert_eq!(site.ever_poor(6, false).await, expected);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn faults_that_follow_each_other_do_not_add_up() {
+    for is_cut_off_due in [false, true] {
+        let site = Site::new(Grid::uniform(3, 6), 1, 20_000_000).await;
+        let faults = async {
+            for first in [6, 8, 10, 6, 8, 10] {
+                site.pause_for(first..first + 2, 1_000).await;
+                sleep(Duration::from_millis(300)).await;
+            }
+        };
+        let pulls = async { _ = (site.pull(|_| 3).await, site.pull(|_| 3).await) };
+        assert!(tokio::join!(site.ever_poor(10, is_cut_off_due), faults, pulls).0.is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_has_stalled_for_a_moment_is_a_suspect_and_no_more() {
+    let site = Site::new(Grid::uniform(3, 6), 1, 20_000_000).await;
+    site.pull(|_| 3).await;
+    assert_eq!(tokio::join!(biased; site.pause_for(6..12, 700), site.covers()).1, [few(&[1]), few(&[1])]);
+    sleep(Duration::from_secs(2)).await;
+    assert!(tokio::join!(biased; site.pause_for(6..12, 700), site.ever_poor(6, true)).1.is_empty());
 }
