@@ -2,6 +2,7 @@
 
 mod any;
 mod choice;
+mod volley;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,6 +17,7 @@ use xorcast_net::Link;
 pub use self::any::{ask_any, ask_segment};
 use self::choice::Attempts;
 pub use self::choice::{Assignment, Attempt, Tolerance};
+pub use self::volley::Volley;
 use crate::protocol::{Failure, Mishap, Outcome};
 
 const TICK: Duration = Duration::from_millis(20);

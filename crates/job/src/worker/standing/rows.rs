@@ -9,7 +9,6 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::oneshot;
-use tokio::time::sleep;
 use xorcast_model::engine::{Slots, TokenRange};
 use xorcast_model::{Blob, NodeId, SegmentId};
 
@@ -17,7 +16,7 @@ use super::exchange::PATIENCE;
 use super::layers::OwnLayer;
 use super::parcels::{Parcel, Rows};
 use super::state::Standing;
-use crate::attempts::ask_segment;
+use crate::attempts::{Volley, ask_segment};
 use crate::contents::Contents;
 use crate::protocol::*;
 use crate::worker::gather::{Gatherer, Wanted};
@@ -47,11 +46,24 @@ type Taken = (Contents, Rows, TaskTraffic);
 
 impl Taker<'_> {
     /// It may leave out a layer that has no rows in these slots.
-    pub async fn take(&self, segment: SegmentId, names: Vec<Contents>, slots: Slots) -> Outcome<Vec<Taken>> {
+    pub async fn take(&self, layers: Vec<(SegmentId, Vec<Contents>)>, slots: Slots) -> Outcome<Vec<Taken>> {
+        let own = self.worker.segment()?;
+        let pulls = Volley::new(layers.iter().filter(|it| it.0 != own).count());
+        let takes = layers.into_iter().map(|(segment, names)| self.take_from(segment, names, slots, &pulls));
+        Ok(try_join_all(Vec::from_iter(takes)).await?.into_iter().flatten().collect())
+    }
+
+    async fn take_from(
+        &self,
+        segment: SegmentId,
+        names: Vec<Contents>,
+        slots: Slots,
+        pulls: &Volley,
+    ) -> Outcome<Vec<Taken>> {
         let is_own = segment == self.worker.segment()?;
         let own = |&name: &Contents| self.standing.layerings.borrow().own(name).filter(|_| is_own);
         let Some(layers) = names.iter().map(own).collect::<Option<Vec<_>>>() else {
-            return self.pull(segment, names, slots).await;
+            return self.pull(segment, names, slots, pulls).await;
         };
         let takes = Vec::from_iter(layers.iter().map(|layer| self.take_own(layer)));
         stream::iter(takes).buffer_unordered(LAYERS_AT_ONCE).try_collect().await
@@ -67,11 +79,18 @@ impl Taker<'_> {
         Ok((layer.name, self.shelve(layer.name, move || Ok(stream)).await?, traffic))
     }
 
-    async fn pull(&self, segment: SegmentId, layers: Vec<Contents>, slots: Slots) -> Outcome<Vec<Taken>> {
+    async fn pull(
+        &self,
+        segment: SegmentId,
+        layers: Vec<Contents>,
+        slots: Slots,
+        pulls: &Volley,
+    ) -> Outcome<Vec<Taken>> {
         let (link, count) = (&self.worker.env.link, layers.len());
         let request = PullLayers { charter: self.standing.id, share: self.share, layers, slots };
         let patience = self.crew_airtime()? + if self.is_urgent { URGENT_PATIENCE } else { PATIENCE };
-        let (server, portions) = ask_segment(link, segment, &request, || sleep(patience), Some).await?;
+        let (server, portions) = ask_segment(link, segment, &request, || pulls.until_few_lag(patience), Some).await?;
+        pulls.note_answer();
         if portions.len() != count {
             return Err(Failure::of_box("an answer is for other layers"));
         }

@@ -53,12 +53,12 @@ impl Hand<'_> {
         let by_segment = layers.into_iter().sorted().dedup().chunk_by(|it| it.0);
         let by_segment =
             Vec::from_iter(by_segment.into_iter().map(|(segment, it)| (segment, it.map(|it| it.1).collect())));
-        let taken = try_join_all(by_segment.into_iter().map(|(segment, names)| self.taker.take(segment, names, slots)));
+        let taken = self.taker.take(by_segment, slots).await?;
         let keep = |(name, rows, traffic)| {
             self.rows.insert(name, rows);
             (name, traffic)
         };
-        Ok(taken.await?.into_iter().flatten().map(keep).collect())
+        Ok(taken.into_iter().map(keep).collect())
     }
 }
 

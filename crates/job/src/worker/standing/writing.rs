@@ -1,17 +1,16 @@
 //! A box writes one range of the output, from the results that the cells have kept.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::try_join_all;
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use xorcast_model::engine::Mapped;
 use xorcast_model::{NodeId, wire};
 use xorcast_net::Class;
 
-use crate::attempts::ask_any;
+use crate::attempts::{Volley, ask_any};
 use crate::protocol::*;
 use crate::worker::stage::StageState;
 use crate::worker::{Shared, task};
@@ -22,19 +21,17 @@ const MAPPED_BYTES_MAX: usize = 4 << 20;
 pub async fn write_part(worker: Arc<Shared>, request: WritePart) -> Outcome<Written> {
     let (WritePart { introduction, range, bundles }, asked_at) = (request, Instant::now());
     let (stage, link) = (worker.adopt_stage(introduction.coordinator, &introduction.spec)?, &worker.env.link);
-    let (answered, cpu) = (watch::Sender::new(0), &stage.env.cpu);
-    // These boxes have only just answered, and pings to all of them would take more air than the rows.
-    let is_late = async {
-        _ = answered.subscribe().wait_for(|&count| 2 * count >= bundles.len()).await.map(drop);
-        sleep(asked_at.elapsed() / 2).await;
-    };
-    let is_late = is_late.shared();
+    let (pulls, cpu) = (Volley::new(bundles.len()), &stage.env.cpu);
     let pull = async |(bundle, holders): &(BundleId, Vec<NodeId>)| {
         let request = PullBundle { stage: StageRef::new(stage.key, introduction.coordinator), bundle: *bundle, range };
-        let pulled =
-            ask_any(link, holders.clone(), || is_late.clone(), |node| call(link, node, Class::Plain, &request));
+        let pulled = ask_any(
+            link,
+            holders.clone(),
+            || pulls.until_few_lag(Duration::ZERO),
+            |node| call(link, node, Class::Plain, &request),
+        );
         let (_, stream) = pulled.await?.ok_or_else(|| Failure::of_box("a cell's results cannot be had"))?;
-        answered.send_modify(|count| *count += 1);
+        pulls.note_answer();
         let scratch = stage.env.resources.scratch.clone();
         Ok(cpu.brief(move || scratch.keep(stream)).await?)
     };
