@@ -30,12 +30,14 @@ pub async fn survey_all(context: &Context) -> Reports {
 pub async fn run(parts: &Parts) -> ! {
     let (context, me) = (&*parts.context, parts.context.link.id());
     loop {
-        let would_win = timeout(context.pace.stretch(LOOK_EVERY), context.clearance_wanted.notified()).await.is_ok();
+        let would_win = tokio::select! { biased;
+            () = context.clearance_wanted.notified() => true,
+            () = until_long_leaderless(context) => false,
+        };
         let voter = parts.log.voter().filter(|voter| voter.log.last().is_some());
-        let is_settled = context.leader.borrow().is_some();
         // Boxes that have heard of no leader ask a voter why, or else the first box that is up.
         let is_asked = || voter.is_some() || context.founders().contains(&me) || context.first_box_up() == Some(me);
-        if !would_win && (is_settled || !is_asked()) {
+        if !would_win && !is_asked() {
             continue;
         }
         let voters = voter.as_ref().map_or_else(|| context.founders(), |voter| voter.raft.voter_ids().collect());
@@ -58,6 +60,17 @@ pub async fn run(parts: &Parts) -> ! {
             let runs = voters.iter().filter_map(|node| reports.get(node)?.run).collect();
             context.standing.lock().heard_before = Some((term, runs));
             parts.log.order(Order::Stand(Clearance { term, mandate: Mandate::Witnesses }, None));
+        }
+    }
+}
+
+/// An ordinary election is over by then, and must not compete with a survey of all boxes by each voter.
+async fn until_long_leaderless(context: &Context) {
+    let mut leader = context.leader.subscribe();
+    loop {
+        _ = leader.wait_for(Option::is_none).await;
+        if timeout(context.pace.stretch(LOOK_EVERY), leader.wait_for(Option::is_some)).await.is_err() {
+            return;
         }
     }
 }

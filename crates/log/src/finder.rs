@@ -17,6 +17,8 @@ use crate::releases;
 pub const ANNOUNCE_EVERY: Duration = Duration::from_secs(10);
 /// An idle box would otherwise go on naming a leader that is up, but has restarted or stepped down.
 const SILENCE_MAX: Duration = Duration::from_secs(12);
+/// From when a leader is found down. Until then there is nobody to find, and its successor then tells every box.
+const ELECTION: Duration = Duration::from_millis(700);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 const ASK_TIMEOUT: Duration = Duration::from_millis(500);
@@ -50,7 +52,11 @@ pub async fn follow(context: &Context) -> ! {
         match known {
             Some(node) if node != context.link.id() && !context.link.is_up(node) => {
                 forget(context, node);
-                _ = timeout(context.pace.search, leader.wait_for(Option::is_some)).await;
+                tokio::select! { biased;
+                    _ = leader.wait_for(Option::is_some) => {}
+                    Ok(_) = health.wait_for(|it| !it.down.contains(&node)), if context.link.grid().members.contains_key(&node) => {}
+                    () = sleep(context.pace.stretch(ELECTION) + context.pace.search) => {}
+                }
             }
             Some(node) => {
                 pause = FIRST_PAUSE;

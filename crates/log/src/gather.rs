@@ -29,10 +29,12 @@ use crate::raft::{GatheredCommand, Kind, LogId, Proposal};
 pub const COMMAND_BYTES_MAX: usize = 256 << 10;
 /// A longer errand gains nothing from company, so its box is its own gatherer.
 const SHARED_BYTES_MAX: usize = 16 << 10;
-/// Before a box is its own gatherer.
-const GATHERERS_TRIED_MAX: usize = 2;
+/// Before a box is its own gatherer. If all were, the leader and each voter would get a call from every box.
+const GATHERERS_TRIED_MAX: usize = 4;
 /// With one that answers pings, but may have a poor way to the leader.
 const PATIENCE: Duration = Duration::from_millis(1_500);
+/// And so many times [`Pace::search`]. Where the leader is slow because all boxes call it, a second copy makes it slower.
+const PATIENT_SEARCHES: u32 = 4;
 /// For a box that has said that more follows.
 const EXPECTED_FOR: Duration = Duration::from_secs(5);
 /// With fewer on other segments, the leader may as well send them its own segment's batches.
@@ -109,6 +111,9 @@ pub async fn send<T: Cbor>(context: &Context, leader: NodeId, errand: &Mutex<Err
     let unwatched = match *errand.lock() {
         Errand::Ask(_, Haste::Unhurried) => 2 * context.pace.poll_interval,
         Errand::Propose(_, haste @ Haste::MoreFollows) => linger(context.pace, haste) + 3 * context.pace.heartbeat,
+        Errand::Propose(_, haste @ Haste::Unhurried) => {
+            haste.stretch(context.pace.gather_interval + context.pace.round_interval).max(context.pace.heartbeat)
+        }
         _ => context.pace.heartbeat,
     };
     let mut gatherers = Vec::from_iter(grid.segment_of(me).into_iter().flat_map(|segment| grid.nodes_on(segment)));
@@ -116,8 +121,8 @@ pub async fn send<T: Cbor>(context: &Context, leader: NodeId, errand: &Mutex<Err
     gatherers.retain(|&node| node >= me && link.keeps_pace(node));
     gatherers.extend((grid.segment_of(leader) == grid.segment_of(me)).then_some(leader));
     gatherers.retain(|_| errand.lock().bytes() <= SHARED_BYTES_MAX);
-    let (mut gatherers, mut patience) =
-        (gatherers.into_iter().rev().take(GATHERERS_TRIED_MAX), context.pace.stretch(PATIENCE).max(2 * unwatched));
+    let mut gatherers = gatherers.into_iter().rev().take(GATHERERS_TRIED_MAX);
+    let mut patience = (context.pace.stretch(PATIENCE) + context.pace.search * PATIENT_SEARCHES).max(2 * unwatched);
     loop {
         let (gatherer, request) =
             (gatherers.next().unwrap_or(me), Request::Gather { leader, errand: errand.lock().clone() });
@@ -134,6 +139,7 @@ pub async fn send<T: Cbor>(context: &Context, leader: NodeId, errand: &Mutex<Err
         };
         tokio::select! { biased;
             answer = call => match answer {
+                Err(NoAnswer::Link(_)) if !link.is_up(leader) => return answer,
                 Err(NoAnswer::Link(_) | NoAnswer::OtherLog | NoAnswer::OtherVersion | NoAnswer::NotVoting) => {}
                 answer => return answer,
             },

@@ -1,5 +1,6 @@
 //! Makes batches of what comes close together.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -13,11 +14,15 @@ use crate::NoAnswer;
 const BATCH_BYTES_MAX: usize = 64 << 10;
 /// Of the errands that wait, or are on their way.
 const ROOM_BYTES: usize = 4 << 20;
+/// With so many batches unanswered the leader is behind, and fewer, longer ones cost it less.
+const UNANSWERED_MAX: usize = 2;
+const CONGESTED_INTERVALS: u32 = 4;
 
 /// Errands for the leader, each of which gets an answer.
 pub struct Lane<E, A> {
     waiting: Mutex<Vec<Waiting<E, A>>>,
-    has_waiting: Notify,
+    /// Each unanswered batch holds a clone.
+    has_news: Arc<Notify>,
     room: Semaphore,
 }
 
@@ -32,7 +37,7 @@ struct Waiting<E, A> {
 
 impl<E, A> Default for Lane<E, A> {
     fn default() -> Self {
-        Self { waiting: Mutex::default(), has_waiting: Notify::new(), room: Semaphore::new(ROOM_BYTES) }
+        Self { waiting: Mutex::default(), has_news: Arc::default(), room: Semaphore::new(ROOM_BYTES) }
     }
 }
 
@@ -54,11 +59,11 @@ impl<E, A: Send + 'static> Lane<E, A> {
         let _room = self.room.acquire_many(bytes.min(ROOM_BYTES) as u32).await;
         let (answer, answered) = oneshot::channel();
         self.waiting.lock().push(Waiting { leader, errand, bytes, interval, not_before, answer });
-        self.has_waiting.notify_one();
+        self.has_news.notify_one();
         answered.await.unwrap_or(Err(NoAnswer::Malformed))
     }
 
-    /// Batches do not wait for each other's answers.
+    /// No batch waits long for the answer to another.
     pub async fn run<F>(&self, send: impl Fn(NodeId, Vec<E>) -> F) -> !
     where
         F: Future<Output = Result<Vec<A>, NoAnswer>> + Send + 'static,
@@ -71,12 +76,13 @@ impl<E, A: Send + 'static> Lane<E, A> {
             // What did not fit follows at once.
             sent_at = self.waiting.lock().is_empty().then(Instant::now);
             let (errands, mut askers): (Vec<_>, Vec<_>) = batch.into_iter().map(|it| (it.errand, it.answer)).unzip();
-            let sent = send(leader, errands);
+            let (sent, has_news) = (send(leader, errands), self.has_news.clone());
             tokio::spawn(async move {
                 let answers = tokio::select! { biased;
                     _ = join_all(askers.iter_mut().map(oneshot::Sender::closed)) => return,
                     answers = sent => answers,
                 };
+                has_news.notify_one();
                 match answers {
                     Ok(answers) => askers.into_iter().zip(answers).for_each(|(it, answer)| _ = it.send(Ok(answer))),
                     Err(cause) => askers.into_iter().for_each(|it| _ = it.send(Err(cause))),
@@ -87,12 +93,14 @@ impl<E, A: Send + 'static> Lane<E, A> {
 
     async fn until_due(&self, sent_at: Option<Instant>) {
         loop {
-            let due = |it: &Waiting<E, A>| sent_at.map_or(it.not_before, |at| it.not_before.max(at + it.interval));
+            let times = if Arc::strong_count(&self.has_news) > UNANSWERED_MAX { CONGESTED_INTERVALS } else { 1 };
+            let due =
+                |it: &Waiting<E, A>| it.not_before.max(sent_at.map_or(it.not_before, |at| at + it.interval * times));
             let due = self.waiting.lock().iter().map(due).min();
             match due {
                 Some(due) if due <= Instant::now() => return,
-                Some(due) => _ = timeout_at(due, self.has_waiting.notified()).await,
-                None => self.has_waiting.notified().await,
+                Some(due) => _ = timeout_at(due, self.has_news.notified()).await,
+                None => self.has_news.notified().await,
             }
         }
     }

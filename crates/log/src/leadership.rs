@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use openraft::ReadPolicy;
 use openraft::raft::WriteOption;
+use openraft::raft::linearizable_read::LinearizerOption;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -33,6 +33,8 @@ const WITNESS_WAIT_MAX: Duration = Duration::from_secs(5);
 const SHORT_COMMAND_BYTES_MAX: usize = 4 << 10;
 /// Of longer commands that are in the log and not yet committed. One that is longer than that goes alone.
 const UNCOMMITTED_BATCHES_MAX: usize = 32;
+/// So many reads in a row get a round of heartbeats of their own. After that, most wait for one that goes anyway.
+const OWN_ROUNDS_MAX: u32 = 16;
 
 /// Given by [`crate::ReplicatedLog::lead`]. It is of no use once lost, even if the box leads again.
 #[derive(Clone)]
@@ -55,8 +57,18 @@ pub struct Leadership {
 #[derive(Default)]
 struct Confirmations {
     begun: AtomicU64,
+    /// When the rounds that were sent for reads alone will have been earned.
+    earned_at: Mutex<Option<Instant>>,
     /// The last round that succeeded, and when it began.
     ended: tokio::sync::Mutex<Option<(u64, Instant)>>,
+}
+
+impl Confirmations {
+    fn may_send_round(&self, cost: Duration) -> bool {
+        let (earned_at, now) = (&mut *self.earned_at.lock(), Instant::now());
+        let then = earned_at.map_or(now, |at| at.max(now)) + cost;
+        (then <= now + cost * OWN_ROUNDS_MAX).then(|| *earned_at = Some(then)).is_some()
+    }
 }
 
 impl Leadership {
@@ -304,7 +316,7 @@ impl Leadership {
     /// round that begins after the call will do.
     pub async fn confirm(&self) -> Result<(), NoAnswer> {
         let confirm = async {
-            let Confirmations { begun, ended } = &*self.confirmations;
+            let Confirmations { begun, ended, .. } = &*self.confirmations;
             let begun_before = begun.load(Ordering::SeqCst);
             let mut ended = ended.lock().await;
             match *ended {
@@ -315,7 +327,9 @@ impl Leadership {
                 _ => {}
             }
             let round = (begun.fetch_add(1, Ordering::SeqCst) + 1, Instant::now());
-            while self.voter.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_err() {
+            let sends = self.confirmations.may_send_round(self.context.pace.lasting_read_interval);
+            while self.voter.raft.ensure_linearizable(LinearizerOption::new(Some(Duration::ZERO), sends)).await.is_err()
+            {
                 sleep(Duration::from_millis(20)).await;
             }
             *ended = Some(round);

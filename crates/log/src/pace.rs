@@ -9,8 +9,9 @@ const HEARTBEAT_MIN: Duration = Duration::from_millis(100);
 const HEARTBEAT_BYTES: u64 = 250;
 /// Heartbeats take a twentieth of the leader's segment at most.
 const HEARTBEAT_SHARE_DIVISOR: u32 = 20;
-/// And reads a quarter.
+/// And reads a quarter for a moment, and a fortieth in the long run.
 const READ_SHARE_DIVISOR: u32 = 4;
+const LASTING_READ_SHARE_DIVISOR: u32 = 40;
 const SURVEY_BYTES_PER_BOX: u64 = 200;
 /// Several boxes of one segment may survey at once.
 const SURVEY_SLACK: u32 = 8;
@@ -38,6 +39,7 @@ pub struct Pace {
     pub search: Duration,
     /// Reads that come closer together than this share one round of heartbeats.
     pub read_interval: Duration,
+    pub lasting_read_interval: Duration,
     /// Between a gatherer's batches, and between the leader's rounds for those of all.
     pub gather_interval: Duration,
     pub round_interval: Duration,
@@ -72,6 +74,7 @@ impl Pace {
             survey: SURVEY_MIN + airtime(grid.members.len() as u64 * SURVEY_BYTES_PER_BOX) * SURVEY_SLACK,
             search: airtime(grid.members.len() as u64 * SEARCH_BYTES),
             read_interval: airtime(voters as u64 * HEARTBEAT_BYTES) * READ_SHARE_DIVISOR,
+            lasting_read_interval: round * LASTING_READ_SHARE_DIVISOR,
             batch_bytes: (fitting as usize).clamp(*BATCH_BYTES.start(), *BATCH_BYTES.end()),
             megabyte_airtime: airtime(1_000_000),
         }

@@ -68,7 +68,7 @@ async fn keep_log(parts: &Parts, open_log: &mut Option<Log>) -> io::Result<()> {
     let machine = Machine::load(context.application.clone(), context.disk.clone(), context.cpu.clone(), stop).await?;
     witness::check_identity(machine.replica.borrow().lineage.opening.identity, context.config.identity)?;
     let (log, file) = Log::load(&*context.disk, machine.applied()).await?;
-    let log = &*open_log.insert(log.owned_by(context.link.id(), context.pace.batch_bytes));
+    let log = &*open_log.insert(log.owned_by(context.link.id(), context.pace.batch_bytes, context.ahead.clone()));
     let mut order = Order::Join;
     if log.vote().is_none() {
         parts.log.state.send_replace(LogState::Blank);

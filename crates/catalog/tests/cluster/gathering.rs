@@ -1,15 +1,20 @@
 //! Files and receipts reach the log through one box of their segment.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::join_all;
-use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Config, Intake, Source, Stamp, Whom};
+use futures::future::{LocalBoxFuture, join_all};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until};
+use xorcast_catalog::{Config, Intake, Role, Source, Stamp, Whom};
 use xorcast_model::{NodeId, SegmentId};
+use xorcast_net::Service;
 
 use crate::collector::*;
 use crate::harness::*;
+use crate::strikes::Site;
 
 async fn with_table(segments: u16, boxes: u16, s: u16) -> Cluster {
     let cluster = Cluster::with_rate(segments, boxes, Config::new(s, 1), 20_000_000).founded().await;
@@ -81,7 +86,7 @@ async fn what_a_slow_gatherer_still_has_does_not_undo_what_followed_its_acknowle
     let cluster = with_table(3, 6, 1).await;
     let [gatherer, _, node, ..] = far_segment(&cluster)[..] else { unreachable!() };
     cluster.network.intercept(gatherer, |_, handler| {
-        std::sync::Arc::new(move |from, request| {
+        Arc::new(move |from, request| {
             let late = sleep(Duration::from_secs(if from == node { 5 } else { 0 })).then({
                 let handler = handler.clone();
                 move |()| handler(from, request)
@@ -129,4 +134,72 @@ async fn a_short_receipt_names_just_what_the_whole_one_does() {
     assert_eq!(Vec::from_iter(shortfalls().iter().map(|(_, it)| (it.unnamed_files, it.awaited_files))), [(1, 0)]);
     cluster.running[&node].propose(receipt(node, 0..2), within(10)).await.unwrap();
     assert_eq!(shortfalls(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_leader_is_not_called_by_every_box() {
+    let cluster = with_table(4, 12, 1).await;
+    let (leader, grid, until) = (cluster.leader(), cluster.network.grid(), within(6));
+    let lead = cluster.running[&leader].lead().await;
+    let (voters, callers) = (lead.voters(), Arc::new(Mutex::new(BTreeSet::new())));
+    cluster.network.intercept(leader, |service, handler| {
+        let (voters, callers) = (voters.clone(), callers.clone());
+        Arc::new(move |from, request| {
+            let (handler, is_held) = (handler.clone(), service == Service(16) && !voters.contains(&from));
+            callers.lock().extend(is_held.then_some(from));
+            sleep_until(if is_held { until } else { Instant::now() }).then(move |()| handler(from, request)).boxed()
+        })
+    });
+    let far = Vec::from_iter(grid.nodes().filter(|&it| grid.segment_of(it) != grid.segment_of(leader)));
+    deliver_from(&cluster, &far, 0).await;
+    assert!(callers.lock().len() <= 3 * 3, "{:?}", callers.lock());
+}
+
+#[tokio::test(start_paused = true)]
+async fn steady_reads_and_writes_cost_the_leaders_segment_little_more_than_heartbeats() {
+    let cluster = with_table(25, 2, 12).await;
+    let own = cluster.network.grid().segment_of(cluster.leader()).unwrap();
+    let lead = cluster.running[&cluster.leader()].lead().await;
+    let bytes_during = async |work: &dyn Fn(u32) -> LocalBoxFuture<'static, ()>, gap_ms: u32| {
+        let before = cluster.network.traffic(own).bytes;
+        let turn = |it: u32| sleep(Duration::from_millis((it * gap_ms).into())).then(move |()| work(it));
+        tokio::join!(join_all((0..10_000 / gap_ms).map(turn)), wait(10));
+        (cluster.network.traffic(own).bytes - before) / 1_000
+    };
+    let (reader, writer) = (lead.clone(), lead.clone());
+    let idle = bytes_during(&|_| async {}.boxed_local(), 1_000).await;
+    let read = move |_| {
+        let lead = reader.clone();
+        async move { lead.confirm().await.unwrap() }.boxed_local()
+    };
+    let write = move |turn| {
+        let lead = writer.clone();
+        async move { drop(lead.propose(set(turn, 1)).await.unwrap()) }.boxed_local()
+    };
+    let (reading, writing) = (bytes_during(&read, 7).await, bytes_during(&write, 210).await);
+    assert!(reading < 2 * idle && 2 * writing < 3 * idle, "{idle} {reading} {writing} kB");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_election_sets_off_no_survey() {
+    // The voters' timers run on from their start, so the strike falls at each point of those.
+    for seed in 0..4 {
+        let mut cluster = Site { segments: 4, boxes_per_segment: 10, s: 12, has_field_links: true }.up(seed).await;
+        sleep(Duration::from_millis(500 * seed)).await;
+        let (bystanders, calls) = (cluster.with_role(Role::Client), Arc::new(Mutex::new(0)));
+        for &node in &bystanders {
+            cluster.network.intercept(node, |service, handler| {
+                let calls = calls.clone();
+                Arc::new(move |from, request| {
+                    *calls.lock() += usize::from(service == Service(16));
+                    handler(from, request)
+                })
+            });
+        }
+        cluster.crash(&[cluster.leader()]);
+        wait(2).await;
+        // Each is told who leads, and some are gatherers or take their turn as witnesses.
+        assert!(*calls.lock() < 4 * bystanders.len(), "seed {seed}: {} calls", calls.lock());
+        cluster.write("second").await.unwrap();
+    }
 }

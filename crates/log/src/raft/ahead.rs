@@ -15,10 +15,10 @@ use super::foreign::{self, Coded};
 use super::{Entry, LogId, Proposal, Types};
 
 /// A voter that lags by more is sent whole entries.
-pub const USEFUL_FOR: Duration = Duration::from_secs(3);
+pub const USEFUL_FOR: Duration = Duration::from_secs(8);
 const BYTES_MAX: usize = 4 << 20;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Ahead(watch::Sender<Kept>);
 
 #[derive(Default)]
@@ -64,12 +64,22 @@ impl Ahead {
         });
     }
 
+    /// Of those that it has.
+    pub fn bytes_of(&self, ids: &[u64]) -> usize {
+        let kept = self.0.borrow();
+        ids.iter().filter_map(|id| kept.by_id.get(id)).map(|(_, it)| it.command.len()).sum()
+    }
+
+    pub fn can_name(&self, entry: &Entry) -> bool {
+        let EntryPayload::Normal(Proposal { id, .. }) = entry.payload else { return false };
+        self.0.borrow().by_id.get(&id).is_some_and(|(until, _)| Instant::now() < *until)
+    }
+
     /// `None` if no entry can be named, but for those that the voter has said it `lacks`.
     pub fn shorten(&self, request: &AppendEntriesRequest<Types>, lacks: &[u64]) -> Option<ShortAppend> {
-        let (kept, now) = (self.0.borrow(), Instant::now());
         let name = |entry: &Entry| {
             let EntryPayload::Normal(Proposal { id, .. }) = entry.payload else { return None };
-            let is_ahead = kept.by_id.get(&id).is_some_and(|(until, _)| now < *until) && !lacks.contains(&id);
+            let is_ahead = self.can_name(entry) && !lacks.contains(&id);
             (is_ahead && entry.log_id.leader_id == request.vote.leader_id).then_some(Sent::Named(id))
         };
         request.entries.iter().find_map(name)?;

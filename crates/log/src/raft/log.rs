@@ -20,9 +20,12 @@ use tokio::time::Instant;
 use xorcast_model::{NodeId, cbor};
 use xorcast_store::Disk;
 
+use super::ahead::Ahead;
 use super::record_file::RecordFile;
 use super::{Entry, LogId, Types, Vote, foreign, record};
 
+/// An entry that is only named takes next to no room in a message. But a voter may lack it after all.
+const NAMED_ENTRY_DIVISOR: usize = 8;
 pub const FILE: &str = "catalog/log";
 const RETRY: Duration = Duration::from_millis(500);
 /// A write that takes longer than this, and than its bytes take at the rate below, has met a disk that hangs.
@@ -158,6 +161,7 @@ pub struct Log {
     progress: watch::Sender<Progress>,
     /// Of one replication message.
     batch_bytes: Option<usize>,
+    ahead: Ahead,
     owner: Option<NodeId>,
 }
 
@@ -201,8 +205,8 @@ impl Log {
         Ok((log, file))
     }
 
-    pub fn owned_by(self, owner: NodeId, batch_bytes: usize) -> Self {
-        Self { owner: Some(owner), batch_bytes: Some(batch_bytes), ..self }
+    pub fn owned_by(self, owner: NodeId, batch_bytes: usize, ahead: Ahead) -> Self {
+        Self { owner: Some(owner), batch_bytes: Some(batch_bytes), ahead, ..self }
     }
 
     pub fn vote(&self) -> Option<Vote> {
@@ -346,7 +350,7 @@ impl Log {
         let mut bytes = 0;
         let fits = |entry: &&Entry| {
             let fits = bytes < bytes_max && range.contains(&entry.log_id.index);
-            bytes += bytes_of(entry);
+            bytes += bytes_of(entry) / if self.ahead.can_name(entry) { NAMED_ENTRY_DIVISOR } else { 1 };
             fits
         };
         content.entries.range(first..).take_while(fits).cloned().collect()

@@ -114,6 +114,8 @@ pub fn config(heartbeat: Duration, compaction_entries: u64) -> openraft::Config 
     let config = openraft::Config {
         cluster_name: "xorcast".into(),
         heartbeat_interval: heartbeat_ms,
+        // An append stands for a heartbeat. The gap stays below that at which a pulse is sent.
+        heartbeat_min_interval: Some(heartbeat_ms * 35 / 100),
         election_timeout_min: heartbeat_ms * HAND_OVER_HEARTBEATS,
         election_timeout_max: heartbeat_ms * LEASE_HEARTBEATS,
         enable_elect: false,

@@ -38,11 +38,11 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const PART_TIMEOUT: Duration = Duration::from_secs(60);
 /// In batches. A longer command goes in parts.
 const WHOLE_COMMAND_BATCHES_MAX: usize = 4;
-/// The second has in full what the first found lacking.
-const SHORT_APPENDS_MAX: usize = 2;
 const PART_BATCHES: usize = 16;
 /// Openraft sends no heartbeat while one is pending. So another follows after 2, then 4, then 8 intervals.
 const HEARTBEAT_REPEATS_MAX: u32 = 3;
+/// Heartbeats tell of commits too, so a notice can wait long for the next entry.
+const NOTICE_HEARTBEATS: u32 = 20;
 
 type Answer = Result<AppendResult<Types>, RPCError<Types>>;
 
@@ -144,10 +144,12 @@ impl Peer {
     }
 
     async fn replicate(&self, request: AppendEntriesRequest<Types>) -> Answer {
+        let sent_at = Instant::now();
         match self.append(request).await.map_err(unreachable)? {
             Appended::HigherVote(vote) => Ok(Appended::HigherVote(as_hearsay(vote)).into()),
             appended => {
                 self.peers.pulse.note_answer(self.node);
+                self.peers.pulse.note_call(self.node, sent_at, self.peers.context.pace.heartbeat);
                 Ok(appended.into())
             }
         }
@@ -180,20 +182,27 @@ impl Peer {
     }
 
     async fn append_short(&self, request: AppendEntriesRequest<Types>) -> Result<Appended, NoAnswer> {
-        let mut lacks = Vec::new();
-        for _ in 0..SHORT_APPENDS_MAX {
-            let Some(short) = self.peers.context.ahead.shorten(&request, &lacks) else { break };
-            match self.call::<Result<Appended, Vec<u64>>>(Request::ShortAppend(short)).await? {
+        let (context, began, mut lacks) = (&self.peers.context, Instant::now(), Vec::new());
+        while let Some(short) = context.ahead.shorten(&request, &lacks) {
+            let lacking = match self.call::<Result<Appended, Vec<u64>>>(Request::ShortAppend(short)).await? {
                 Ok(appended) => return Ok(appended),
-                Err(lacking) => lacks = lacking,
+                Err(lacking) => lacking,
+            };
+            // Where the air is full, all voters lack them for a while. So they may come for longer than it would take to send them to all.
+            let copies = context.last_leader.borrow().as_ref().map_or(1, |info| info.voters.len());
+            if began.elapsed() < context.pace.transfer_time(context.ahead.bytes_of(&lacking) * copies) {
+                continue;
+            } else if !lacks.is_empty() || lacking.is_empty() {
+                break;
             }
+            lacks = lacking;
         }
         self.call(Request::Append(request)).await
     }
 
     async fn send_heartbeat(&self, request: AppendEntriesRequest<Types>) -> Result<Appended, NoAnswer> {
         // Entries may be long on their way, and a voter that needs a repeat may be too busy to read it.
-        self.peers.pulse.note_call(self.node, self.peers.context.pace.heartbeat);
+        self.peers.pulse.note_call(self.node, Instant::now(), self.peers.context.pace.heartbeat);
         let mut sent = FuturesUnordered::new();
         for repeats in 1..=HEARTBEAT_REPEATS_MAX {
             sent.push(self.call(Request::Append(request.clone())));
@@ -320,7 +329,8 @@ impl RaftNetworkV2<Types> for Peer {
         S: Stream<Item = AppendEntriesRequest<Types>> + OptionalSend + Unpin + 'static,
     {
         let peer = &*self;
-        let answers = notices::send_merged(requests, peer.peers.context.pace.heartbeat, |it| peer.replicate(it));
+        let hold = peer.peers.context.pace.heartbeat * NOTICE_HEARTBEATS;
+        let answers = notices::send_merged(requests, hold, |it| peer.replicate(it));
         Box::pin(std::future::ready(Ok(answers.boxed())))
     }
 

@@ -50,8 +50,9 @@ impl Pulse {
         self.0.lock().voters = voters;
     }
 
-    pub fn note_call(&self, node: NodeId, heartbeat: Duration) {
-        self.0.lock().due_at.insert(node, Instant::now() + heartbeat.mul_f64(OVERDUE_AFTER));
+    pub fn note_call(&self, node: NodeId, sent_at: Instant, heartbeat: Duration) {
+        let due_at = sent_at + heartbeat.mul_f64(OVERDUE_AFTER);
+        self.0.lock().due_at.entry(node).and_modify(|it| *it = due_at.max(*it)).or_insert(due_at);
     }
 
     pub fn note_answer(&self, node: NodeId) {
