@@ -5,6 +5,7 @@
 //! and then finds that out by its own clock, and says so in its answer. All this only ever decides whom else to ask.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -29,6 +30,13 @@ const ROUND_TRIPS_KEPT: usize = 7;
 const NEIGHBOURS_ASKED: usize = 2;
 /// How long a round trip says something about its segment, and how long a straggler is avoided.
 const MEMORY: Duration = Duration::from_secs(2);
+
+/// With its answer.
+const PING_BYTES: u64 = 160;
+/// The pings of a segment's boxes take this part of its share. As many may come from other segments.
+const SHARE_ONE_IN: u64 = 20;
+/// Few boxes watch more than this many, so the rest of theirs need not leave room for their neighbours'.
+const COMMON_WATCHES_MAX: u64 = 16;
 
 /// A box that is fast or has a wide link to itself still has to map and to write what it sends.
 const BYTES_PER_S_MAX: f64 = 1e6;
@@ -68,6 +76,8 @@ pub(crate) struct Paces {
     segments: BTreeMap<Option<SegmentId>, SegmentPace>,
     straggled_at: BTreeMap<NodeId, Instant>,
     watches: BTreeMap<NodeId, WeakShared<BoxFuture<'static, ()>>>,
+    /// Each watch holds a clone.
+    watching: Arc<()>,
     pub records: Records,
     pub hedges: crate::hedges::Hedges,
     naps: Naps,
@@ -78,6 +88,8 @@ struct SegmentPace {
     /// Newest first, each with the time of its answer.
     round_trips: VecDeque<(Duration, Instant)>,
     probed_at: Option<Instant>,
+    /// The probes that are under way. Each doubles the pause before the next.
+    probing: u32,
     probes: usize,
 }
 
@@ -136,9 +148,15 @@ impl Link {
     /// How long `bytes` may take to come from a healthy box, if all of its segment send at once.
     pub fn transfer_time(&self, node: NodeId, bytes: u64) -> Duration {
         let (grid, least) = (self.grid(), Duration::from_secs_f64(bytes as f64 / BYTES_PER_S_MAX));
-        let senders = grid.segment_of(node).map_or(1, |segment| grid.nodes_on(segment).count());
+        let senders = self.neighbours_of(node).len();
         let round_trip = self.pace_around(node, |pace| pace.is_known().then(|| pace.strike_time() / 2));
         least.max(self.airtime(grid.segment_of(node), bytes) * senders as u32) + round_trip.unwrap_or_default()
+    }
+
+    /// The box itself is among them.
+    fn neighbours_of(&self, node: NodeId) -> Vec<NodeId> {
+        let topology = self.shared().topology.read();
+        topology.grid.segment_of(node).map(|it| topology.segments[&it].members.clone()).unwrap_or_default()
     }
 
     fn pace_around<T>(&self, node: NodeId, with: impl FnOnce(&mut SegmentPace) -> T) -> T {
@@ -151,26 +169,36 @@ impl Link {
         self.call(node, PING, Class::Control, Bytes::new()).map(|answer| answer == Ok(wire::encode(&false)))
     }
 
+    /// The least pause between two pings to a box that gives no cause for doubt.
+    fn ping_pause(&self) -> Duration {
+        let watches = Arc::strong_count(&self.paces().lock().watching) as u64 - 1;
+        let (own, boxes) = (self.grid().segment_of(self.id()), self.neighbours_of(self.id()).len() as u64);
+        self.airtime(own, PING_BYTES * SHARE_ONE_IN * watches.max(watches.min(COMMON_WATCHES_MAX) * boxes))
+    }
+
     /// Times the box's neighbours, unless that has just begun.
     fn probe_around(&self, node: NodeId) {
         let begin = |pace: &mut SegmentPace| {
-            pace.probed_at.is_none_or(|at| at.elapsed() >= pace.strike_time()).then(|| {
+            let pause = pace.strike_time() * (1 << pace.probing.saturating_sub(1).min(6));
+            pace.probed_at.is_none_or(|at| at.elapsed() >= pause).then(|| {
                 (pace.probes, pace.probed_at) = (pace.probes + NEIGHBOURS_ASKED, Some(Instant::now()));
+                pace.probing += 1;
                 pace.probes
             })
         };
         let Some(turn) = self.pace_around(node, begin) else { return };
-        let (link, grid, asked_at) = (self.clone(), self.grid(), Instant::now());
+        let (link, asked_at) = (self.clone(), Instant::now());
         let is_other = |it: &NodeId| ![node, self.id()].contains(it) && self.keeps_pace(*it);
-        let others =
-            Vec::from_iter(grid.segment_of(node).into_iter().flat_map(|it| grid.nodes_on(it)).filter(is_other));
+        let others = Vec::from_iter(self.neighbours_of(node).into_iter().filter(is_other));
         let asked = others.iter().cycle().skip((turn + usize::from(self.id().0)) % others.len().max(1));
         let pings: FuturesUnordered<_> =
             asked.take(NEIGHBOURS_ASKED.min(others.len())).map(|&it| self.ping(it)).collect();
         tokio::spawn(async move {
-            if pings.any(std::future::ready).await {
-                link.pace_around(node, |pace| pace.note(asked_at.elapsed()));
-            }
+            let is_answered = pings.any(std::future::ready).await;
+            link.pace_around(node, |pace| {
+                pace.probing -= 1;
+                is_answered.then(|| pace.note(asked_at.elapsed()))
+            });
         });
     }
 }
@@ -179,10 +207,11 @@ async fn watch(link: Link, node: NodeId) {
     if node == link.id() {
         return std::future::pending().await;
     }
+    let _watching = link.paces().lock().watching.clone();
     let mut strikes = strikes_after_ping(&link, node, 0).await;
     while link.is_up(node) && strikes < STRIKES_MAX {
-        // The leader watches every box at once.
-        sleep(link.pace_around(node, |pace| pace.strike_time()) * if strikes == 0 { 4 } else { 1 }).await;
+        let strike_time = link.pace_around(node, |pace| pace.strike_time());
+        sleep(if strikes == 0 { link.ping_pause().max(4 * strike_time) } else { strike_time }).await;
         strikes = strikes_after_ping(&link, node, strikes).await;
     }
     link.paces().lock().straggled_at.insert(node, Instant::now());

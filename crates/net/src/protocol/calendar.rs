@@ -213,6 +213,11 @@ impl Calendar {
         self.full_until > micros(now) + LEAD + self.paced(LISTEN)
     }
 
+    /// How long a frame now waits on the wire, beyond what is usual.
+    pub fn queue(&self, now: Time) -> Time {
+        Time::from_micros(self.stretch.queue(self.unpaced(micros(now))) as u64)
+    }
+
     pub fn forget(&mut self, node: NodeId) {
         self.neighbours.remove(&node);
     }

@@ -32,6 +32,8 @@ const SHORT_FRAMES_MAX: u64 = 1 << (SHORT_COUNTER_BITS - 3);
 const LOSS_MEMORY: Duration = Duration::from_secs(60);
 /// Only those that take no longer: any frame at 200 Mbit/s, and none below 10.
 const COPY_AIRTIME_MAX_US: u64 = 64;
+/// With a queue this long, a frame was most likely lost for lack of room, and copies would take more.
+const LONG_QUEUE: Duration = Duration::from_millis(25);
 /// Routers and tunnels lose packets in bursts, so a copy for another segment keeps its distance.
 const FAR_COPY_DELAY: Duration = Duration::from_millis(5);
 /// Of bulk, only those that are this short, and only while the segment has room.
@@ -111,6 +113,8 @@ pub struct Courier {
     pub written_off: BTreeSet<NodeId>,
     pub paths: Paths,
     pub segment_is_busy: bool,
+    /// How long a frame waits on our segment, on the awake clock.
+    pub queue: Duration,
     /// The numbers of 0.7.0's calls say nothing of their urgency.
     pub has_older_peers: bool,
     lost_at: Option<Time>,
@@ -140,6 +144,7 @@ impl Courier {
             written_off: BTreeSet::new(),
             paths: Paths::default(),
             segment_is_busy: false,
+            queue: Duration::ZERO,
             has_older_peers: true,
             lost_at: None,
             far_copies: VecDeque::new(),
@@ -250,7 +255,9 @@ impl Courier {
 
     /// Only for a frame that was lost, not late: copies would add to the load that delayed it.
     pub fn note_loss(&mut self) {
-        self.lost_at = Some(self.now());
+        if self.queue < LONG_QUEUE {
+            self.lost_at = Some(self.now());
+        }
     }
 
     pub fn has_seen_loss(&self) -> bool {
@@ -259,7 +266,7 @@ impl Courier {
 
     /// Sends the latest datagram again, if packets get lost and that is cheap. The receiver drops the second to arrive.
     pub fn copy_last(&mut self, is_urgent: bool) {
-        let Some(last) = self.outbox.last().filter(|_| self.has_seen_loss()) else { return };
+        let Some(last) = self.outbox.last().filter(|_| self.has_seen_loss() && self.queue < LONG_QUEUE) else { return };
         let airtime_bytes_max = self.own_segment().share_bits_per_second / 8 * COPY_AIRTIME_MAX_US / 1_000_000;
         let has_room = is_urgent || !self.segment_is_busy && last.bytes.len() <= BULK_COPY_BYTES_MAX;
         if has_room && (last.bytes.len() + FRAMING_BYTES) as u64 <= airtime_bytes_max {

@@ -140,6 +140,7 @@ impl Endpoint {
     pub fn advance(&mut self, now: Time) {
         self.context.courier.clock.advance(now);
         self.context.courier.segment_is_busy = self.calendar.is_busy(now);
+        self.context.courier.queue = self.calendar.queue(now).div_f64(self.context.courier.clock.slowness);
     }
 
     pub fn call(&mut self, order: Order) {

@@ -4,7 +4,7 @@
 //! - `paths`, `pieces`: paths that drop long datagrams
 //! - `frame`: what a datagram says
 //! - `calendar`, `urgent`, `reserve`, `stretch`, `schedule`, `bulk`: when this box may send, and what it sends first
-//! - `outgoing`, `incoming`, `parity`, `stall`, `sending`, `receiving`: reliable messages to one box or many
+//! - `outgoing`, `incoming`, `parity`, `stall`, `crowd`, `sending`, `receiving`: reliable messages to one box or many
 //! - `caller`, `callee`, `sprays`: calls and sprays
 //! - `health`, `monitor`, `summaries`, `findings`, `gossip`, `loss`, `overdue`: who is up, who loses packets, and who is waited for
 //! - `limit`, `trial`: switches that limit multicast
@@ -17,6 +17,7 @@ mod caller;
 mod clock;
 mod context;
 mod courier;
+mod crowd;
 mod endpoint;
 mod findings;
 mod frame;

@@ -138,8 +138,10 @@ impl Receiving {
     ) {
         let status = match self.admit(message, len as usize, arrival, courier) {
             Some(incoming) => {
-                // Control from many segments at once overflows our queue, and its repairs would keep it so.
-                let is_crowded = incoming.class == Class::Control && incoming.is_remote() && courier.segment_is_busy;
+                // What many segments send unasked overflows our queue, and its repairs would keep it so.
+                let is_pushed = incoming.class.is_bulk() && !message.is_reply() && incoming.reach() == 0;
+                let came_unasked = incoming.class == Class::Control || is_pushed;
+                let is_crowded = came_unasked && incoming.is_remote() && courier.segment_is_busy;
                 incoming.awaits_repair |= is_crowded && incoming.fragments_lacking() > 0;
                 incoming.status(message)
             }

@@ -9,6 +9,7 @@ use xorcast_model::NodeId;
 use super::bulk::BulkLane;
 use super::clock::Time;
 use super::courier::Courier;
+use super::crowd;
 use super::frame::{FRAGMENT_BYTES, FULL_FRAME_BYTES, Frame, MessageId, Status, fragments_in, urgency_of};
 use super::header::Audience;
 use super::health::Watch;
@@ -29,11 +30,18 @@ const POLL_AFTER: Duration = Duration::from_millis(25);
 const FAR_BULK_POLL_AFTER: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_millis(300);
 /// Each call moves that estimate by this at most, so that it follows the median and not the calls that were lost.
 const WAIT_STEP: Duration = Duration::from_millis(5);
+/// The least wait may have been for a slow handler.
+const WAY_GUESS_MAX: Duration = Duration::from_millis(150);
+const ROUND_TRIP_MARGIN: Duration = Duration::from_millis(10);
 /// The first polls are quiet, since most often the handler is merely still at work.
 const QUIET_POLLS: u32 = 3;
 const UNANSWERED_POLL_INTERVAL: Duration = Duration::from_millis(80);
+/// A callee hears several before it lets the call expire.
+const CROWD_POLL_INTERVAL_MAX: Duration = Duration::from_millis(800);
 /// For a receiver that answers, but has no credit or memory for us yet.
 const WAITING_POLL_INTERVAL_MAX: Duration = Duration::from_millis(500);
+/// Such a receiver is at work, so a crowd leaves it more of the air than one that is silent.
+const WAITING_CROWD_FACTOR: u32 = 4;
 /// Tells the other side that we still care.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 /// A peer is silent after this many polls without any frame from it: most of a second.
@@ -64,9 +72,24 @@ struct Leg {
     poll_at: Time,
     /// Since we last sent data.
     polls: u32,
+    /// The first of those.
+    first_polled_at: Option<Time>,
     /// When we last polled, and how many polls in a row have brought no sign of life.
     unanswered: Option<(Time, u32)>,
     stall: Stall,
+}
+
+impl Leg {
+    fn waited(&self, now: Time) -> Duration {
+        self.first_polled_at.map_or(Duration::ZERO, |at| now - at)
+    }
+}
+
+/// What calls to other segments have taken until the first sign of their reply.
+#[derive(Clone, Copy, Default)]
+struct Waits {
+    usual_for_bulk: Duration,
+    least: Option<Duration>,
 }
 
 struct Transfer {
@@ -103,11 +126,17 @@ impl Transfer {
         self.is_far_bulk() && (courier.segment_is_busy || !courier.has_seen_loss())
     }
 
-    fn patience(&self, far_bulk_wait: Duration, courier: &Courier) -> Duration {
+    fn patience(&self, waits: Waits, courier: &Courier) -> Duration {
         match self.may_wait_for_slots(courier) {
-            true => (far_bulk_wait * 2).clamp(*FAR_BULK_POLL_AFTER.start(), *FAR_BULK_POLL_AFTER.end()),
+            true => (waits.usual_for_bulk * 2).clamp(*FAR_BULK_POLL_AFTER.start(), *FAR_BULK_POLL_AFTER.end()),
             false => POLL_AFTER * (1 + u32::from(self.remote)),
         }
+        .max(self.round_trip(waits, courier) + ROUND_TRIP_MARGIN)
+    }
+
+    /// To another segment: the way there and back, and each queue twice. The other's is taken to be like ours.
+    fn round_trip(&self, waits: Waits, courier: &Courier) -> Duration {
+        (waits.least.unwrap_or_default().min(WAY_GUESS_MAX) + 4 * courier.queue) * u32::from(self.remote)
     }
 
     fn waiting(&self) -> impl Iterator<Item = NodeId> + '_ {
@@ -120,13 +149,15 @@ impl Transfer {
     }
 
     /// How long after its last frame it is first polled. The receiver of a whole reply answers without a slot.
-    fn first_patience(&self, far_bulk_wait: Duration, courier: &Courier) -> Duration {
+    fn first_patience(&self, waits: Waits, courier: &Courier) -> Duration {
         let is_request = !self.outgoing.id.is_reply();
         match self.is_far_bulk() && (is_request || self.outgoing.is_all_sent()) {
-            true => (far_bulk_wait * 2).clamp(POLL_AFTER, if is_request { Duration::MAX } else { 2 * POLL_AFTER }),
+            true => (waits.usual_for_bulk * 2)
+                .clamp(POLL_AFTER, if is_request { Duration::MAX } else { 2 * POLL_AFTER })
+                .max(self.round_trip(waits, courier) + ROUND_TRIP_MARGIN),
             false => Duration::MAX,
         }
-        .min(self.patience(far_bulk_wait, courier))
+        .min(self.patience(waits, courier))
     }
 
     fn note_losses(&mut self, node: NodeId, losses: Losses, courier: &mut Courier) {
@@ -170,8 +201,7 @@ pub struct Sending {
     polling: [Polling; 3],
     /// Transfers that have come to have something to send.
     ready: Vec<(Lane, OutgoingKey)>,
-    /// The usual time from a bulk request for another segment to the first sign of its reply.
-    far_bulk_wait: Duration,
+    waits: Waits,
     /// Since this was last cleared, some receiver has lacked most of a stretch of multicast.
     pub has_lost_much_multicast: bool,
     pub delays: Delays,
@@ -273,6 +303,8 @@ impl Sending {
             && let Some(segment) = courier.topology.grid.segment_of(node)
         {
             self.delays.note_answer(segment, clock.real - started_at, clock.real);
+            let wait = (clock.real - started_at).div_f64(clock.slowness);
+            self.waits.least = Some(self.waits.least.map_or(wait, |least| least.min(wait)));
         }
         if let Some((key, transfer)) = self.find(id, node) {
             let poll_at = clock.awake + KEEPALIVE_INTERVAL;
@@ -281,8 +313,8 @@ impl Sending {
             let is_news = transfer.is_far_bulk() && before.is_some_and(|leg| !leg.delivered);
             if let Some(started_at) = transfer.started_at.filter(|_| is_news) {
                 let wait = (clock.real - started_at).div_f64(clock.slowness).min(*FAR_BULK_POLL_AFTER.end());
-                let usual = self.far_bulk_wait;
-                self.far_bulk_wait = wait.clamp(usual.saturating_sub(WAIT_STEP), usual + WAIT_STEP);
+                let usual = self.waits.usual_for_bulk;
+                self.waits.usual_for_bulk = wait.clamp(usual.saturating_sub(WAIT_STEP), usual + WAIT_STEP);
             }
             self.settle(key);
         }
@@ -306,8 +338,12 @@ impl Sending {
 
     /// Sends a short reply again, or has a reply acknowledged from now on. Returns whether it did the former.
     pub fn repeat_or_insist(&mut self, id: MessageId, node: NodeId, insist: bool, courier: &mut Courier) -> bool {
+        let waits = self.waits;
         let Some((key, transfer)) = self.find(id, node) else { return false };
-        let (has_started, is_idle) = (transfer.outgoing.has_started(), transfer.outgoing.backlog_bytes() == 0);
+        // The poll has crossed our last frame, which is then only queued or on its way.
+        let has_crossed = transfer.sent_at.is_some_and(|at| courier.now() < at + transfer.round_trip(waits, courier));
+        let has_started = transfer.outgoing.has_started();
+        let is_idle = transfer.outgoing.backlog_bytes() == 0 && !has_crossed;
         let repeat = transfer.unacknowledged && has_started;
         if repeat && is_idle {
             transfer.note_losses(node, Losses::ONLY_FRAGMENT, courier);
@@ -324,7 +360,7 @@ impl Sending {
 
     /// Returns false if the box is no receiver of this message.
     pub fn handle_status(&mut self, from: NodeId, status: &Status, courier: &mut Courier, health: &Watch) -> bool {
-        let (now, far_bulk_wait) = (courier.now(), self.far_bulk_wait);
+        let (now, waits) = (courier.now(), self.waits);
         let Some((key, transfer)) = self.find(status.message, from) else { return false };
         if transfer.legs[&from].delivered {
             return true;
@@ -349,8 +385,10 @@ impl Sending {
         }
         let wait = match transfer.outgoing.backlog_bytes() {
             _ if transfer.legs[&from].stall.is_hopeless(now) => Duration::ZERO,
-            0 => (transfer.patience(far_bulk_wait, courier) * (1 << transfer.legs[&from].polls.min(4)))
-                .min(WAITING_POLL_INTERVAL_MAX),
+            0 => (transfer.patience(waits, courier) * (1 << transfer.legs[&from].polls.min(4)))
+                .min(WAITING_POLL_INTERVAL_MAX)
+                .max(crowd::pause(from, transfer.legs[&from].waited(now), WAITING_CROWD_FACTOR, courier))
+                .min(KEEPALIVE_INTERVAL),
             _ => KEEPALIVE_INTERVAL,
         };
         transfer.legs.entry(from).and_modify(|leg| (leg.poll_at, leg.unanswered) = (now + wait, None));
@@ -392,9 +430,9 @@ impl Sending {
                 transfer.poll_quietly(key, courier);
             }
             courier.copy_last(transfer.goes_ahead());
-            let poll_at = courier.now() + transfer.first_patience(self.far_bulk_wait, courier);
+            let poll_at = courier.now() + transfer.first_patience(self.waits, courier);
             for leg in transfer.legs.values_mut().filter(|leg| !leg.delivered && leg.unanswered.is_none()) {
-                (leg.poll_at, leg.polls) = (poll_at, 0);
+                (leg.poll_at, leg.polls, leg.first_polled_at) = (poll_at, 0, None);
             }
         }
         self.settle(key);
@@ -427,13 +465,19 @@ impl Sending {
             let cost_before = courier.cost_bytes;
             let transfer = self.transfers.get_mut(&key).expect("a timer goes with its transfer");
             let (patience, class, loud) =
-                (transfer.patience(self.far_bulk_wait, courier), transfer.outgoing.class, transfer.poll(false));
+                (transfer.patience(self.waits, courier), transfer.outgoing.class, transfer.poll(false));
             let busy = transfer.outgoing.backlog_bytes() > 0;
             let mut quiet = false;
             for (&node, leg) in transfer.legs.iter_mut().filter(|(_, leg)| leg.poll_at <= now) {
                 let down = health.is_down(node);
                 // All boxes polling all others would fill a thin link, and make them set memory aside too soon.
-                if key.1.is_none() && busy && !down && !leg.delivered && leg.unanswered.is_none() {
+                // Nor is there anything to ask about a message that still waits for its first turn.
+                if (key.1.is_none() || transfer.started_at.is_none())
+                    && busy
+                    && !down
+                    && !leg.delivered
+                    && leg.unanswered.is_none()
+                {
                     // While it yields to others, its receivers must keep what they have.
                     quiet |= transfer.sent_at.is_some_and(|at| now >= at + KEEPALIVE_INTERVAL);
                     leg.poll_at = now + KEEPALIVE_INTERVAL;
@@ -445,6 +489,7 @@ impl Sending {
                     continue;
                 }
                 leg.polls += 1;
+                leg.first_polled_at.get_or_insert(now);
                 if leg.polls <= QUIET_POLLS && !busy && !down {
                     quiet = true;
                     leg.poll_at = now + patience * leg.polls;
@@ -461,7 +506,9 @@ impl Sending {
                 let is_silent = unanswered >= tries * if down { PROBES_MAX } else { UNANSWERED_POLLS_MAX };
                 leg.unanswered = Some((now, unanswered + 1));
                 // A reply waits for a caller that may only be paused, until its call expires.
-                let interval = if down { PROBE_INTERVAL } else { UNANSWERED_POLL_INTERVAL };
+                let waited = if class == Class::Consensus { Duration::ZERO } else { leg.waited(now) };
+                let in_a_crowd = crowd::pause(node, waited, 1, courier).min(CROWD_POLL_INTERVAL_MAX);
+                let interval = if down { PROBE_INTERVAL } else { UNANSWERED_POLL_INTERVAL.max(in_a_crowd) };
                 leg.poll_at = now + if is_silent { KEEPALIVE_INTERVAL } else { interval };
                 if is_silent && !key.0.is_reply() {
                     given_up.push((key.0, node));

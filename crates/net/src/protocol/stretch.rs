@@ -47,6 +47,11 @@ impl Stretch {
         (self.delay() - DELAY_TARGET).min(EXCESS_MAX) as f64 / PROPORTIONAL_SPAN
     }
 
+    /// As last seen, if that was lately.
+    pub fn queue(&self, now: Micros) -> Micros {
+        if now < self.observed_at + 4 * STEP_MAX { self.delay().min(DELAY_TARGET + EXCESS_MAX) } else { 0 }
+    }
+
     pub fn factor(&self) -> f64 {
         (self.integral.exp() * (1.0 + self.error())).max(1.0)
     }

@@ -3,6 +3,7 @@
 mod cables;
 mod calls;
 mod chaos;
+mod crowds;
 mod drivers;
 mod flow;
 mod health;
