@@ -47,6 +47,18 @@ Two more showed by reading. A round trip of over 50 ms made a poll cross each sh
 | Wait for the queue before polls inside a segment too | 25 multicalls at 1 Mbit/s took 24.5 s for 21.7. Not kept |
 | Repair the first frames of pulled replies in turn too | 400 pulls on each box fell to 141 a second, where the test asks for 270. Their requests have already paid for those frames |
 
+## Fewer frames unasked
+
+Four frames of a control message came unasked, to save a round trip. From 79 segments that is 480 kB, and the queue holds 125. Credit is faster than repair there.
+These are 80 x 2 boxes at 20 Mbit/s, with 5 kB from each segment to one box, and the worst of four tries. The payload needs 158 ms.
+
+| Frames unasked | Requests: ms; drops | Replies | Requests, with 60 ms between segments | Replies |
+|---|---|---|---|---|
+| Four | 252; 443 | 211; 485 | 539; 416 | 431; 426 |
+| **As many as fit the queue, here one** | 180; 0 | 179; 0 | 295; 0 | 302; 0 |
+
+By itself that takes the fourth row above from 7.6 to 4.9 s, and the fifth from 3.1 to 2.4. A lone message of 1.4 to 5.7 kB pays a round trip for it, on grids of over 21 segments at 20 Mbit/s.
+
 ## What is left
 
 The first burst still overflows the queue: nothing stops 2,000 boxes from each sending a first frame at once. It costs a few hundred milliseconds, in which consensus loses frames too.

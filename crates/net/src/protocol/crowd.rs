@@ -1,4 +1,4 @@
-//! Keeps the polls of all boxes together from filling the one segment that they wait for.
+//! Keeps what all other segments send unasked from filling one.
 //!
 //! A box cannot see who else is waiting. But a crowd makes everybody wait, so the longer a box has waited, the less often it asks.
 
@@ -9,10 +9,20 @@ use rustc_hash::FxBuildHasher;
 use xorcast_model::NodeId;
 
 use super::courier::Courier;
+use super::frame::FULL_FRAME_BYTES;
 
 /// With its answer.
 const POLL_BYTES: u64 = 200;
 const SHARE_ONE_IN: u64 = 4;
+/// What a switch is taken to hold.
+const QUEUE_MS: u64 = 50;
+
+/// So many from every other segment at once still fit this box's queue, as when all answer the leader.
+pub fn frames_from_each_segment(to: NodeId, courier: &Courier) -> usize {
+    let segments = &courier.topology.segments;
+    let share = courier.topology.grid.segment_of(to).map_or(0, |it| segments[&it].share_bits_per_second);
+    (share / 8_000 * QUEUE_MS) as usize / FULL_FRAME_BYTES / (segments.len() - 1).max(1)
+}
 
 /// The least pause after a poll to this box, when polls have gone on for so long. It grows until the whole grid's would take
 /// a quarter of that box's segment, and `times` that. On a small grid this is less than any other pause.

@@ -179,8 +179,8 @@ impl Endpoint {
         self.apply_changes();
         if let Some((frame, arrival)) = opened {
             let Context { courier, health, .. } = &mut self.context;
-            let had_credit =
-                matches!(frame, Frame::Data(data) if usize::from(data.index) >= opening_limit(arrival.class, true));
+            let opening = || opening_limit(arrival.class, true, courier.me, courier);
+            let had_credit = matches!(frame, Frame::Data(data) if usize::from(data.index) >= opening());
             if !had_credit && !courier.is_local(arrival.from) {
                 courier.cost_bytes += (datagram.len() + FRAMING_BYTES) as i64;
             }

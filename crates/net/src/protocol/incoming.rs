@@ -3,8 +3,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use xorcast_model::NodeId;
 
 use super::clock::Time;
+use super::courier::Courier;
+use super::crowd;
 use super::frame::{FRAGMENT_BYTES, MessageId, Runs, Status, fragments_in};
 use super::parity::{BLOCK_FRAGMENTS, Places, Solver, block_range};
 use crate::{Class, Urgency};
@@ -12,12 +15,16 @@ use crate::{Class, Urgency};
 /// How far a sender may run ahead of our first gap: 120 ms at 200 Mbit/s, enough for a few rounds of repair.
 const WINDOW_FRAGMENTS: usize = 2048;
 const WANTED_BYTES_MAX: usize = 600;
+const CONTROL_OPENING_MAX: usize = 4;
 
 /// How many fragments may be sent before the receiver has answered. Both sides work it out.
-pub fn opening_limit(class: Class, remote: bool) -> usize {
+pub fn opening_limit(class: Class, remote: bool, receiver: NodeId, courier: &Courier) -> usize {
     match (remote, class) {
         (false, _) => WINDOW_FRAGMENTS / 2,
-        (true, Class::Control | Class::Consensus) => 4,
+        (true, Class::Control) if !courier.has_older_peers => {
+            crowd::frames_from_each_segment(receiver, courier).clamp(1, CONTROL_OPENING_MAX)
+        }
+        (true, Class::Control | Class::Consensus) => CONTROL_OPENING_MAX,
         (true, _) => 1,
     }
 }
@@ -33,6 +40,7 @@ pub struct Incoming {
     pub awaits_repair: bool,
     /// For a sender on another segment, the fragments that it may send.
     credit: Option<usize>,
+    opening: usize,
     buffer: Vec<u8>,
     have: Vec<bool>,
     first_gap: usize,
@@ -44,8 +52,9 @@ pub struct Incoming {
 }
 
 impl Incoming {
-    pub fn new(class: Class, urgency: Urgency, len: usize, remote: bool) -> Self {
-        let fragments = fragments_in(len);
+    pub fn new(class: Class, urgency: Urgency, len: usize, from: NodeId, courier: &Courier) -> Self {
+        let (fragments, remote) = (fragments_in(len), !courier.is_local(from));
+        let opening = opening_limit(class, remote, courier.me, courier);
         Self {
             class,
             urgency,
@@ -53,7 +62,8 @@ impl Incoming {
             heard_at: Time::ZERO,
             scheduled: false,
             awaits_repair: false,
-            credit: remote.then(|| opening_limit(class, true).min(fragments)),
+            credit: remote.then(|| opening.min(fragments)),
+            opening,
             buffer: vec![0; fragments * FRAGMENT_BYTES],
             have: vec![false; fragments],
             first_gap: 0,
@@ -147,8 +157,7 @@ impl Incoming {
 
     /// It has had credit, and needs no more than this to end.
     pub fn is_nearly_granted(&self, fragments_max: usize) -> bool {
-        self.credit
-            .is_some_and(|credit| credit > opening_limit(self.class, true) && credit + fragments_max >= self.have.len())
+        self.credit.is_some_and(|credit| credit > self.opening && credit + fragments_max >= self.have.len())
     }
 
     pub fn needs_credit_beyond(&self, window: usize) -> bool {

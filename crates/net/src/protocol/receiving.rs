@@ -58,7 +58,7 @@ impl Receiving {
             if len == 0 || len > MESSAGE_LEN_MAX || self.bytes + len > bytes_max {
                 return None;
             }
-            let incoming = Incoming::new(arrival.class, urgency, len, !courier.is_local(arrival.from));
+            let incoming = Incoming::new(arrival.class, urgency, len, arrival.from, courier);
             self.bytes += fragments_in(len) * FRAGMENT_BYTES;
             self.remote_messages += usize::from(incoming.is_remote());
             self.messages.insert(key, incoming);

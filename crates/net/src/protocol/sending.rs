@@ -222,7 +222,7 @@ impl Sending {
         let limit = match key.1 {
             None => usize::MAX,
             Some(_) if doubtful => 0,
-            Some(_) => opening_limit(class, remote),
+            Some(_) => opening_limit(class, remote, to[0], courier),
         };
         let (poll_at, polls) =
             if doubtful { (courier.now(), QUIET_POLLS) } else { (courier.now() + KEEPALIVE_INTERVAL, 0) };

@@ -52,6 +52,33 @@ async fn all_boxes_pull_from_many_segments_and_watch_their_servers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn control_from_a_box_of_each_segment_fits_the_queue() {
+    let rig = Rig::on(Network::with_rate(Grid::uniform(80, 2), 1, 20_000_000));
+    rig.links.iter().for_each(Link::note_peers_are_upgraded);
+    sleep_ms(4000).await;
+    let (far, drops) =
+        (Vec::from_iter((2..160).step_by(2).map(NodeId)), || rig.network.traffic(SegmentId(0)).queue_drops);
+    let before = drops();
+    join_all(far.iter().map(|it| rig.links[usize::from(it.0)].call(NodeId(1), DIGEST, Class::Control, noise(5000))))
+        .await;
+    assert_eq!(drops(), before, "requests");
+    sleep_ms(1000).await;
+    join_all(far.iter().map(|&it| rig.links[1].call(it, PULL, Class::Control, pull(5000)))).await;
+    assert_eq!(drops(), before, "replies");
+}
+
+#[tokio::test(start_paused = true)]
+async fn boxes_that_disagree_on_what_may_come_unasked_still_understand_each_other() {
+    let rig = Rig::on(Network::with_rate(Grid::uniform(20, 2), 1, BITS_PER_SECOND));
+    rig.links[1].note_peers_are_upgraded();
+    sleep_ms(4000).await;
+    for (len, (from, to)) in [2000, 5000, 50_000].into_iter().flat_map(|len| [(len, (1, 3)), (len, (3, 1))]) {
+        let (reply, ms) = timed(rig.links[from].call(NodeId(to), ECHO, Class::Control, noise(len))).await;
+        assert!(reply == Ok(noise(len)) && ms < 100 + len as u128 / 100, "{len} bytes to {to} took {ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_reply_that_is_only_on_its_way_is_not_sent_again() {
     let rig = Rig::new(2, 2).await;
     rig.network.set_round_trip_between_segments(Duration::from_millis(120));
