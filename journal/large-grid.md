@@ -37,3 +37,8 @@ The wrong guess was that the simulator would show this. Its 40 x 25 run, with fo
 0.7.0 was not run at this pace, and neither was this code with files 30 s apart. So whether this is worse than 0.7.0 is not known.
 
 Next: repeat it in the simulator, with fifteen files 10 s apart. Let no verdict end a round or the first job before the cut-off, and judge a leader's link only against how full its segment is.
+
+## The second question
+
+Four loops have since been found and cut, each in a small reproduction: the link's own polls and repairs, the log's resends, the leader's hand-overs, and verdicts that ended rounds.
+One machine cannot run them together at full size: the simulator needs 17 GB for three files, and it did not show the collapse. So, on the same 40 machines and with the same command: is the grid now steady, and which step after the close is the longest?
