@@ -26,7 +26,6 @@ These were weighed on paper, or against the model in `crates/warn/tests/levels.r
 | Spread the firing set by gossip, in place of the log | It is a second way to reach every box, and fences no deposed leader |
 | Judge the open window's live figures too | A sum over half a window reads low, and a ratio may read high. Warnings would come and go as it fills |
 | Clear by the result's overall missing share, if no schedule counts by key | One feeder's new meters would hide another's silence. `schedule set` asks for the count instead |
-| Check every result in a forecast's lookback | One short window would hold a feeder's warning for a week |
 
 ## Neither receiver has compare-and-set
 
@@ -42,16 +41,22 @@ A leader may be paused between its read and its write.
 - A key's missing share seemed enough. But with a lookup table that is joined by time, a feeder whose count falls has no share. That is just what follows when an operator switches load off an overloaded feeder,
   and its warning would have stayed. No key can lack more than all keys lack together, so that bound stands in. It is wrong if new meters arrive in the very window in which as many fall silent. `--expected` tells the two apart.
 
-## What is left
-
-If the leader changes while an island has cleared a key that the grid still holds, Alertmanager gets that warning once more, and the island clears it again.
-
 ## False all-clears that an independent tester (a model) found
 
 | With default options | Cause | Now |
 |---|---|---|
 | A dead meter's feeder was cleared when any other feeder later got a meter | Where a key's share was null, its loss was bounded by the total's. New meters hide that | A null share clears nothing. With a lookup table and no `--expected`, any missing reading therefore holds warnings |
-| A load that sums two tables was cleared when the uncounted one fell silent | A result that counts was excused from having all its input | Only if it reads one table. An island's results were not tried |
-| One short window in a forecast's history cleared a warning, which then came back | The history is not checked | Open |
+| A load that sums two tables was cleared when the uncounted one fell silent | A result that counts was excused from having all its input | Only if it reads one table, on an island too |
+| One short window in a forecast's history cleared a warning, which then came back | The history was not checked | [One rule](all-clear.md) covers this and the next two |
+| Withdrawn weather, or a rating that had gone, cleared a warning | A join dropped the row, and no row meant no overload | |
+| With `--max-missing`, a late collector cleared and raised a warning in every window | The first result was within the tolerance, and its revision fired | |
 
-Both fixes were tried only with the tester's scripts, which are not in the project.
+## What an island has cleared
+
+| It came back because | Now |
+|---|---|
+| The grid's forecast for a feeder that was cut off still fired, from history alone, with a newer version | A warning has a second version: the last result with readings of the key. Only that overrules an end |
+| The island's backlog revised an older window | A warning that has gone from Alertmanager counts as ended by the newest closed window |
+| A new leader could not tell a warning that had gone from one that was never sent | The log notes which life of which Alertmanager has had it. That costs one more entry when a warning is raised |
+
+An Alertmanager that restarts during the cut forgets all, gets the grid's warning again, and the island clears it again.

@@ -52,6 +52,9 @@ SQL = {
     "ratings": "CREATE TABLE ratings (feeder VARCHAR, kw INTEGER) WITH (lookup = true)",
     "outlook": "SELECT feeder, max(l.kw) AS peak, max(CAST(l.kw = 3 AS INTEGER)) AS has_had_3, max(r.kw) AS rating, max(temp) AS temp"
     " FROM results.load l JOIN ratings r USING (feeder), weather WHERE ts = window_end() GROUP BY 1",
+    "solar": f"CREATE TABLE solar (ts TIMESTAMP, kw INTEGER) WITH (window_seconds = {WINDOW_S})",
+    "recent": "SELECT feeder, min(kw) AS kw FROM results.load GROUP BY 1 HAVING min(kw) > 10",
+    "both": "SELECT feeder, sum(kw) + coalesce((SELECT sum(kw) FROM solar), 0) > 10 AS is_over, count(kw) AS n FROM readings GROUP BY 1",
     "direct": "SELECT feeder, sum(kw) > 10 AS is_over, count(kw) AS n FROM readings GROUP BY 1",
 }
 ALERTS = ["overload", "direct"]
@@ -212,7 +215,7 @@ def setUpModule() -> None:
     start("messages", *subscribe())
     for name, sql in SQL.items():
         (ROOT / f"{name}.sql").write_text(sql)
-    for table in ["readings", "weather", "wind", "ratings"]:
+    for table in ["readings", "weather", "wind", "solar", "ratings"]:
         xorcast(f"table create --schema {table}.sql")
     for feeder, box in FEEDERS.items():
         xorcast(f"table start-feeding --table readings --node {node(box)['name']}")
@@ -522,6 +525,44 @@ class Warnings(unittest.TestCase):
         eventually(lambda: ("net_overload", SOUTH) in at_alertmanager())
         loads[SOUTH] = FINE
         eventually(lambda: at_alertmanager() == [])
+
+    def test_an_island_clears_nothing_by_a_short_history_or_a_count_of_two_tables(
+        self,
+    ) -> None:
+        own = WEST if leader() < 6 else NORTH
+        now = int(time.time()) // WINDOW_S * WINDOW_S
+        rows = "".join(f"{iso(it)},0\n" for it in range(now, now + 600, WINDOW_S))
+        (ROOT / "solar.csv").write_text("ts,kw\n" + rows)
+        xorcast("load --table solar solar.csv")
+        for name, options in [
+            ("recent", f"--lookback {2 * WINDOW_S}"),
+            (
+                "both",
+                "--lookback 0 --lookahead 0 --when is_over --key feeder --count n",
+            ),
+        ]:
+            xorcast(
+                f"schedule set --name {name} --sql {name}.sql --alert feeder --grace 1 --stale-after 600 {options}"
+            )
+            self.addCleanup(xorcast, f"schedule remove --name {name}")
+        loads[own] = OVER
+        eventually(lambda: {("recent", own), ("both", own)} <= set(at_alertmanager()))
+        xorcast(f"cluster fault isolate {FEEDERS[own] // 3}")
+        self.addCleanup(xorcast, f"cluster fault rejoin {FEEDERS[own] // 3}")
+
+        def says(alert: str, words: str) -> bool:
+            found = listed(f"--node {node(FEEDERS[own])['name']}")
+            return found["island"] and any(
+                it["schedule"] == alert and words in (it["unknown"] or "")
+                for it in found["firing"]
+            )
+
+        loads[own] = SHORT
+        eventually(lambda: says("recent", "lacks 50.00%"))
+        loads[own] = FINE
+        eventually(lambda: says("recent", "looks back on"))
+        eventually(lambda: at_alertmanager() == [("both", own)])
+        self.assertTrue(says("both", "may lack input"))
 
     def test_bad_options_are_refused(self) -> None:
         new, receiver = (

@@ -33,6 +33,12 @@ pub struct Shelf {
     /// Why it is not kept.
     #[n(3)]
     pub obstacle: Option<String>,
+    /// Of results: since when an operator has accepted their counts.
+    #[n(4)]
+    pub accepted_from: Option<Window>,
+    /// Of forecasts: the first window that has ever had rows.
+    #[n(5)]
+    pub first_filled: Option<Window>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
@@ -98,6 +104,9 @@ pub(crate) fn list(state: &State, now_unix_s: i64) -> History {
     for (name, shelf) in &mut history {
         let source = schedule_behind(name).and_then(|name| all.iter().find(|it| it.name == name));
         shelf.table = state.input().table(name);
+        shelf.accepted_from = source.and_then(|it| state.accepted_from(&it.name));
+        shelf.first_filled =
+            state.input().first_filled(name, Window::EARLIEST..Window::containing(now_unix_s + AHEAD_S, 1));
         let pages = match (source, &shelf.table) {
             (Some(source), _) => Ok(results(state, source, now_unix_s - shelf.span_s, now_unix_s)),
             (None, Some(table)) => forecasts(state, table, now_unix_s - shelf.span_s, now_unix_s),

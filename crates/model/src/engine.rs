@@ -12,6 +12,7 @@
 
 mod column_notes;
 mod conflicts;
+mod grounds;
 mod result_tables;
 mod stages;
 
@@ -28,6 +29,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::column_notes::*;
 pub use self::conflicts::Conflicts;
+pub use self::grounds::*;
 pub use self::result_tables::*;
 pub use self::stages::*;
 use crate::writes::{Cells, Refusals, Write, Written};
@@ -462,6 +464,11 @@ pub trait Engine: Send + Sync {
     }
 
     fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>>;
+
+    /// An engine without SQL has none.
+    fn examiner(&self) -> Option<&dyn Examiner> {
+        None
+    }
 
     /// `None` if a query needs no row from outside its window. `feeders` has the query behind each table of results that it, or one of those, reads.
     fn prove_local(&self, _query: &Query, _feeders: &BTreeMap<String, Feeder>) -> Result<Option<Unproved>> {

@@ -43,6 +43,15 @@ impl Room {
     }
 }
 
+/// How much a run on one box may take.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Patience {
+    /// A job can do it instead.
+    OfQuery,
+    /// Nothing can, and its caller has a limit of time.
+    OfAlert,
+}
+
 pub(crate) struct CancelOnDrop(pub Arc<AtomicBool>);
 
 impl Drop for CancelOnDrop {
@@ -63,7 +72,8 @@ impl Node {
             return Err(Error::unavailable("a schedule needs the air"));
         }
         let node = self.in_background();
-        let (pieces, conflicting_rows) = node.run_here(input, node.plan_for_here(input.query.clone()).await?).await?;
+        let (pieces, conflicting_rows) =
+            node.run_here(input, node.plan_for_here(input.query.clone()).await?, Patience::OfQuery).await?;
         job.note_conflicts(conflicting_rows, self.catalog.rules());
         Ok(OutputFile {
             format: job.format,
@@ -87,10 +97,17 @@ impl Node {
     }
 
     /// Gives the output, and the conflicting rows.
-    pub(crate) async fn run_here(&self, input: &PinnedInput, plan: Arc<dyn Plan>) -> Result<(Vec<Blob>, u64)> {
+    pub(crate) async fn run_here(
+        &self,
+        input: &PinnedInput,
+        plan: Arc<dyn Plan>,
+        patience: Patience,
+    ) -> Result<(Vec<Blob>, u64)> {
         let PinnedInput { query: Query { tables, .. }, files, results } = input;
         let segment = self.link.grid().segment_of(self.link.id());
-        let is_small = |bytes| bytes <= FETCHED_BYTES_MAX && self.link.airtime(segment, bytes) <= AIRTIME_MAX;
+        let is_hurried = patience == Patience::OfQuery;
+        let is_quick = |bytes| !is_hurried || self.link.airtime(segment, bytes) <= AIRTIME_MAX;
+        let is_small = |bytes| bytes <= FETCHED_BYTES_MAX && is_quick(bytes);
         let objects = Vec::from_iter(files.iter().flat_map(|(table, files)| {
             files.iter().flat_map(|file| &file.objects).map(move |object| (Source::Table(table.clone()), object))
         }));
@@ -148,7 +165,7 @@ impl Node {
         });
         tokio::select! { biased;
             answer = run => answer,
-            () = async { _ = has_started.await; tokio::time::sleep(RUN_TIME_MAX).await } => Err(too_large()),
+            () = async { _ = has_started.await; tokio::time::sleep(RUN_TIME_MAX).await }, if is_hurried => Err(too_large()),
         }
     }
 }

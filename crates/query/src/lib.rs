@@ -9,6 +9,7 @@ mod empty_cell;
 mod error;
 mod explain;
 mod files;
+mod grounds;
 mod key_origin;
 mod leaf;
 mod merge;
@@ -188,6 +189,10 @@ impl Engine for SqlEngine {
 
     fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>> {
         Ok(Arc::new(error::without_panic(EngineError::Invalid, || plan::SqlPlan::new(query, self.lookups.clone()))?))
+    }
+
+    fn examiner(&self) -> Option<&dyn xorcast_model::engine::Examiner> {
+        Some(self)
     }
 
     fn outline(&self, query: &Query, all_tables: &[String]) -> Result<Outline> {

@@ -13,6 +13,7 @@ const SEALED_BYTES_MAX: usize = 224 << 10;
 /// Of all firing keys, each with [`LEVEL_BYTES`]. So many fit once all else is shed.
 const KEYS_BYTES_MAX: usize = 192 << 10;
 const LEVEL_BYTES: usize = 8;
+const TOLD_LIVES_MAX: usize = 16;
 /// A receiver that was away for longer is told that a key is clear only once a result shows it again.
 const CLEARED_LAST_S: i64 = 7 * 86_400;
 
@@ -52,6 +53,18 @@ pub struct Warning {
     pub version: Version,
     #[n(2)]
     pub figures: Figures,
+    /// The last that had any of the key's readings. Only such a one overrules an island that has cleared it.
+    #[n(3)]
+    pub grounded: Option<Version>,
+    /// The lives of those receivers that have had it and forget what has ended, oldest first.
+    #[n(4)]
+    pub told: Vec<u32>,
+}
+
+/// A receiver has had these warnings, each by its `since`, in this life of its.
+pub struct Told {
+    pub life: u32,
+    pub warnings: Vec<(Topic, Version)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
@@ -65,10 +78,13 @@ impl Level {
         self.warning.as_ref().map(|it| it.version).max(self.cleared)
     }
 
-    fn raise(&mut self, version: Version, figures: &Figures) {
+    fn raise(&mut self, version: Version, figures: &Figures, is_grounded: bool) {
         if Some(version) > self.version() {
-            let since = self.warning.as_ref().map_or(version, |it| it.since);
-            self.warning = Some(Warning { since, version, figures: figures.clone() });
+            let new = Warning { since: version, version, figures: Figures::new(), grounded: None, told: Vec::new() };
+            self.warning = Some(Warning { version, figures: figures.clone(), ..self.warning.take().unwrap_or(new) });
+        }
+        if let Some(warning) = self.warning.as_mut().filter(|it| is_grounded && it.version == version) {
+            warning.grounded = Some(version);
         }
     }
 
@@ -115,7 +131,7 @@ impl Board {
                         continue;
                     }
                 }
-                self.levels.entry(topic).or_default().raise(version, figures);
+                self.levels.entry(topic).or_default().raise(version, figures, sentry.is_grounded(key));
             }
             let stale = topic(Subject::Stale(island));
             let says = |reason: String| Figures::from([("reason".into(), reason)]);
@@ -123,11 +139,11 @@ impl Board {
                 (Some(window), _) => {
                     let reason = sentry.trouble().cloned().unwrap_or(format!("window {window} has no result"));
                     let version = Version::before(sentry.terms.defined_unix_ms, window);
-                    self.levels.entry(stale).or_default().raise(version, &says(reason));
+                    self.levels.entry(stale).or_default().raise(version, &says(reason), true);
                 }
                 (None, Some(version)) => {
                     let reason = "too many keys are firing, so some have no warning".into();
-                    self.levels.entry(stale).or_default().raise(version, &says(reason));
+                    self.levels.entry(stale).or_default().raise(version, &says(reason), true);
                 }
                 (None, None) => {
                     let level = self.levels.get_mut(&stale).filter(|it| it.warning.is_some());
@@ -137,6 +153,16 @@ impl Board {
         }
         let is_recent = |it: Version| it.window.start_unix_s > now_unix_ms / 1000 - CLEARED_LAST_S;
         self.levels.retain(|_, level| level.warning.is_some() || level.cleared.is_some_and(is_recent));
+    }
+
+    pub fn note(&mut self, Told { life, warnings }: &Told) {
+        for (topic, since) in warnings {
+            let warning = self.levels.get_mut(topic).and_then(|it| it.warning.as_mut());
+            if let Some(Warning { told, .. }) = warning.filter(|it| it.since == *since && !it.told.contains(life)) {
+                told.drain(..told.len().saturating_sub(TOLD_LIVES_MAX - 1));
+                told.push(*life);
+            }
+        }
     }
 
     /// By an operator's word. Only a result that is newer than `version` raises it again.

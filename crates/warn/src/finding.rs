@@ -14,6 +14,9 @@ const FIGURES_BYTES_MAX: usize = 1 << 20;
 /// The other cells of a key's first row, by column.
 pub type Figures = BTreeMap<String, String>;
 
+/// The missing share of each key that a result had or should have had.
+pub type Shares = BTreeMap<String, Option<f64>>;
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Finding {
     pub version: Version,
@@ -39,15 +42,24 @@ pub enum Sight {
 /// One of the results behind a finding, by its name.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Witness {
-    /// It counts readings by the key. It has the missing share of each key that it had or should have had.
-    Counts(String, BTreeMap<String, Option<f64>>),
+    /// It counts readings by the key.
+    Counts(String, Shares),
     /// It has only a column of the key's name, with these values.
     Names(String, BTreeSet<String>),
-    /// It lacks input, and cannot tell whose.
+    /// Why it vouches for no key.
     Lacks(String),
+    /// By key, why it does not vouch for that one.
+    Doubts(BTreeMap<String, String>),
 }
 
 impl Witness {
+    /// For a result whose input may still grow. `--max-missing` is for readings that stay away, so a key may lack only as
+    /// much as it still lacks in the window `before`. A collector that is merely late would else clear it in every window.
+    pub fn of_late_readings(result: &str, shares: &Shares, before: &Shares) -> Self {
+        let late = shares.iter().filter(|&(key, &share)| share > before.get(key).copied().flatten().or(Some(0.0)));
+        Self::Doubts(late.map(|(key, _)| (key.clone(), format!("{result} lacks readings that may yet come"))).collect())
+    }
+
     fn doubt(&self, key: &str, missing_max: f64) -> Option<String> {
         match self {
             Self::Counts(result, shares) => match shares.get(key) {
@@ -57,7 +69,8 @@ impl Witness {
                 None => Some(format!("{result} has no row for it")),
             },
             Self::Names(result, keys) => (!keys.contains(key)).then(|| format!("{result} has no row for it")),
-            Self::Lacks(result) => Some(format!("{result} may lack input, and cannot tell of which keys")),
+            Self::Lacks(reason) => Some(reason.clone()),
+            Self::Doubts(reasons) => reasons.get(key).cloned(),
         }
     }
 }
@@ -133,7 +146,7 @@ impl Finding {
         self.counts().any(|shares| shares.get(key).is_some_and(|&share| share != Some(1.0)))
     }
 
-    fn counts(&self) -> impl Iterator<Item = &BTreeMap<String, Option<f64>>> {
+    fn counts(&self) -> impl Iterator<Item = &Shares> {
         let witnesses = if let Sight::Through(witnesses) = &self.sight { &witnesses[..] } else { &[] };
         witnesses.iter().filter_map(|it| if let Witness::Counts(_, shares) = it { Some(shares) } else { None })
     }

@@ -8,21 +8,26 @@
 //! |---|---|
 //! | `version` | Which of two results is the newer |
 //! | `finding` | Which keys one result raises, and of which others it proves that they are clear |
+//! | `ledger`, `census` | Which keys are short in a history, and where a table of forecasts has holes |
 //! | `sentry` | An alert's newest finding, and whether that is stale |
 //! | `board` | What is firing. The log keeps it, so that a warning outlasts results that know nothing of its key |
 //! | `view` | What a receiver must be told, given what it holds |
 //! | `receiver`, `send` | Alertmanager and MQTT. Nothing else here has a socket or a clock |
 
 mod board;
+mod census;
 mod finding;
+mod ledger;
 mod receiver;
 mod send;
 mod sentry;
 mod version;
 mod view;
 
-pub use board::{Board, Level, Subject, Topic, Warning};
-pub use finding::{Figures, Finding, Sight, Witness, keys_in};
+pub use board::{Board, Level, Subject, Told, Topic, Warning};
+pub use census::{Calendar, Census};
+pub use finding::{Figures, Finding, Shares, Sight, Witness, keys_in};
+pub use ledger::{Ledger, Look};
 pub use receiver::{Receiver, Receivers};
 pub use send::Sender;
 pub use sentry::{Sentry, Terms};

@@ -99,6 +99,11 @@ impl Sentry {
         self.sighted.filter(|it| !self.is_stale(it.window, now_unix_ms))
     }
 
+    /// Whether the newest finding may rest on readings of the key, and not on its history alone.
+    pub(crate) fn is_grounded(&self, key: &str) -> bool {
+        self.newest.as_ref().is_some_and(|it| matches!(it.sight, Sight::Blind(_)) || it.has_readings_of(key))
+    }
+
     pub(crate) fn candidates(&self) -> impl Iterator<Item = &String> {
         self.newest.iter().flat_map(|it| it.firing.keys())
     }

@@ -3,10 +3,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use xorcast_model::SegmentId;
+use xorcast_model::{Digest, Moment, SegmentId};
 
 use crate::sentry::Verdict;
-use crate::{Board, Figures, Sentry, Subject, Topic, Version, Warning};
+use crate::{Board, Figures, Sentry, Subject, Told, Topic, Version, Warning};
 
 /// All that one box knows of warnings.
 #[derive(Clone, Debug, PartialEq)]
@@ -61,7 +61,7 @@ impl View {
             let (ended, firing): (Vec<&Notice>, Vec<_>) =
                 held.iter().filter(|it| it.is_firing).partition(|it| Some(it.version) < cleared);
             notices.extend(ended.iter().filter_map(|it| Some(it.ended(cleared?))));
-            let Some(Warning { since, version, figures }) = warning else { continue };
+            let Some(Warning { since, version, figures, grounded, .. }) = warning else { continue };
             let is_pending = self.sentries.get(&topic.alert).is_none_or(Sentry::is_pending);
             let notice = |since, unknown| Notice {
                 topic: topic.clone(),
@@ -77,9 +77,8 @@ impl View {
             };
             notices.extend(firing.iter().filter(is_news).map(|it| notice(it.since.clone(), unknown.clone())));
             let last_end = held.iter().filter(|it| !it.is_firing).map(|it| it.version).max();
-            if firing.is_empty() && Some(*version) > last_end {
-                notices.push(notice(if Some(*since) > last_end { since } else { version }.name(), unknown));
-            }
+            let raised = [Some(*since), *grounded].into_iter().find(|&it| it > last_end).flatten();
+            notices.extend(raised.filter(|_| firing.is_empty()).map(|it| notice(it.name(), unknown)));
         }
         notices
     }
@@ -95,6 +94,13 @@ impl View {
             }
         };
         self.board.levels.get(topic)?.warning.as_ref().filter(|_| is_own)
+    }
+
+    /// An island may have ended this by the live result of any window that has closed. No earlier result may undo that.
+    fn latest_end(&self, Notice { topic, version, .. }: &Notice) -> Option<Version> {
+        let (terms, warning) = (&self.sentries.get(&topic.alert)?.terms, self.own_warning(topic)?);
+        let closed = Version::before(terms.defined_unix_ms, Moment::new(self.unix_ms, terms.window_s).closed);
+        (matches!(topic.subject, Subject::Key(_)) && warning.since <= *version).then_some(closed)
     }
 
     /// The newest result that shows it to be clear. Another box may have raised it, so the board need not have it.
@@ -121,22 +127,38 @@ impl View {
 #[derive(Default)]
 pub struct Recollection {
     /// When the receiver started. It forgets everything then.
-    life: String,
+    life: u32,
     last: BTreeMap<Topic, Notice>,
 }
 
 impl Recollection {
     /// Adds the warnings that have ended to those that are `firing`.
     pub fn complete(&mut self, life: &str, mut firing: Vec<Notice>, view: &View) -> Vec<Notice> {
+        let life = u32::from_le_bytes(*Digest::of(life.as_bytes()).0.first_chunk().expect("a digest is longer"));
         if self.life != life {
-            *self = Self { life: life.to_owned(), last: BTreeMap::new() };
+            *self = Self { life, last: BTreeMap::new() };
+        }
+        // An earlier leader has seen these there.
+        for (topic, &Warning { since, .. }) in view.board.warnings().filter(|it| it.1.told.contains(&life)) {
+            let (topic, figures) = (topic.clone(), Figures::new());
+            let notice = Notice { topic, is_firing: true, since: since.name(), version: since, figures, unknown: None };
+            self.last.entry(notice.topic.clone()).or_insert(notice);
         }
         let present = BTreeSet::from_iter(firing.iter().map(|it| it.topic.clone()));
         self.last.retain(|topic, _| !present.contains(topic) && view.own_warning(topic).is_some());
-        let gone = Vec::from_iter(self.last.values().map(|it| it.ended(it.version)));
+        for last in self.last.values_mut().filter(|it| it.is_firing) {
+            *last = last.ended(view.latest_end(last).map_or(last.version, |it| it.max(last.version)));
+        }
+        let gone = Vec::from_iter(self.last.values().cloned());
         self.note(&firing);
         firing.extend(gone);
         firing
+    }
+
+    /// After a visit by this view. It is for the log, so that the next leader knows what has gone.
+    pub fn told(&self, view: &View) -> Told {
+        let untold = view.board.warnings().filter(|it| !it.1.told.contains(&self.life) && self.last.contains_key(it.0));
+        Told { life: self.life, warnings: untold.map(|(topic, it)| (topic.clone(), it.since)).collect() }
     }
 
     /// The receiver has taken these.

@@ -299,6 +299,37 @@ fn the_grid_and_an_island_each_speak_of_their_own_keys() {
 }
 
 #[test]
+fn what_an_island_has_cleared_is_raised_again_only_by_newer_readings() {
+    use Load::*;
+    for (is_broker, changes_leader) in [(false, false), (false, true), (true, true)] {
+        let (mut receiver, away) = (Receiver { is_broker, ..Receiver::default() }, SegmentId(2));
+        let (mut grid, mut of_grid) =
+            (Judge::new(&Board::default(), 0, Place::Leader([away].into())), Recollection::default());
+        grid.look(1, Some(finding(1, 1, [Over; 3])));
+        receiver.visit(&grid, &mut of_grid);
+        let told = of_grid.told(&grid.0);
+        grid.0.board.note(&told);
+        let mut island = Judge::new(&grid.0.board, 1, Place::Island(away));
+        island.look(3, Some(finding(3, 0, [Fine, Absent, Absent])));
+        receiver.visit(&island, &mut Recollection::default());
+        if changes_leader {
+            (grid, of_grid) = (Judge::new(&grid.0.board, 1, Place::Leader([away].into())), Recollection::default());
+        }
+        // Its backlog comes, and then its history alone says that it is over.
+        let without_readings =
+            Sight::Through(vec![Witness::Counts("load".into(), [(KEYS[0].into(), Some(1.0))].into())]);
+        let from_history = Finding { sight: without_readings, ..finding(4, 1, [Over; 3]) };
+        for (closed, finding, firing) in
+            [(3, finding(2, 1, [Over; 3]), 0), (4, from_history, 0), (5, finding(5, 1, [Over; 3]), 1)]
+        {
+            grid.look(closed, Some(finding));
+            receiver.visit(&grid, &mut of_grid);
+            assert_eq!(KEYS.map(|key| receiver.firing(&topic(key))), [firing, 1, 1], "window {closed}");
+        }
+    }
+}
+
+#[test]
 fn an_island_raises_nothing_for_a_key_of_which_it_has_no_readings() {
     let mut island = Judge::new(&Board::default(), 0, Place::Island(SegmentId(0)));
     let shares = [(KEYS[0].into(), Some(1.0)), (KEYS[1].into(), None)].into();

@@ -12,9 +12,10 @@ use futures::future::{BoxFuture, try_join_all};
 use tokio::time::Instant;
 use xorcast_catalog::{RankedSchedule, schedule_behind, window_after};
 use xorcast_live::{Briefing, Figures, Label, NoFigures, PageId, Question, Recall, first_recent};
-use xorcast_model::engine::RESULTS_PREFIX;
+use xorcast_model::engine::{Query, RESULTS_PREFIX};
 use xorcast_model::{Digest, Window, cbor};
 
+use super::chain_run::Keys;
 use super::sheet::Sheet;
 use crate::Node;
 
@@ -28,10 +29,18 @@ pub(crate) struct Made {
     pub schedule: String,
     pub figures: Figures,
     pub sheet: Sheet,
-    /// The live results of its own time that it read.
+    /// Unless it reads just one window of readings.
+    pub recipe: Option<Recipe>,
+}
+
+/// All that it takes to run a chained schedule's query again.
+pub(crate) struct Recipe {
+    pub briefing: Arc<Briefing>,
+    pub query: Query,
+    pub inputs: Inputs,
+    pub keys: Arc<Keys>,
+    /// The live results of its own time among the inputs.
     pub behind: Vec<Arc<Made>>,
-    /// Some of its own time had none.
-    pub lacks_results: bool,
 }
 
 /// One chain runs at a time, so that many readers of a box cost the work of one.
@@ -44,13 +53,13 @@ pub(crate) struct Chains {
 
 /// Where a window's rows come from.
 #[derive(Clone)]
-pub(super) enum Rows {
+pub(crate) enum Rows {
     Live(Arc<Made>),
     Kept { id: PageId, is_provisional: bool },
 }
 
-/// By table and window.
-pub(super) type Inputs = BTreeMap<String, BTreeMap<Window, Rows>>;
+/// By table, each window that should have rows.
+pub(crate) type Inputs = BTreeMap<String, BTreeMap<Window, Option<Rows>>>;
 
 /// What one request goes by.
 pub(super) struct Setting {
@@ -81,7 +90,8 @@ impl Chains {
 impl Made {
     /// Itself, and all that is behind it.
     pub fn chain(&self) -> Vec<&Self> {
-        [self].into_iter().chain(self.behind.iter().flat_map(|it| it.chain())).collect()
+        let behind = self.recipe.iter().flat_map(|it| &it.behind);
+        [self].into_iter().chain(behind.flat_map(|it| it.chain())).collect()
     }
 }
 
@@ -148,7 +158,7 @@ impl Node {
         let digest = Digest::of(figures.label.id.as_bytes());
         match self.chains.find(digest) {
             Some(made) => Ok(made),
-            None => self.finish(setting, of, digest, figures, Vec::new(), false).await,
+            None => self.finish(setting, of, digest, figures, None).await,
         }
     }
 
@@ -159,8 +169,7 @@ impl Node {
         window: Window,
     ) -> Result<Arc<Made>, NoFigures> {
         let own_time = window..window_after(window, of.schedule.window_s.into());
-        let (mut inputs, mut recall, mut behind, mut lacks_results) =
-            (Inputs::new(), Recall::default(), Vec::new(), false);
+        let (mut inputs, mut recall, mut behind) = (Inputs::new(), Recall::default(), Vec::new());
         for table in of.schedule.tables.iter().filter(|&it| !setting.briefing.lookups.contains_key(it)) {
             let all = self.rows_of(setting, of, window, table).await?;
             let (own, is_results) =
@@ -176,18 +185,16 @@ impl Node {
                 )));
             }
             for rows in own {
-                match rows {
-                    Some(Rows::Live(made)) => behind.push(made.clone()),
-                    Some(Rows::Kept { .. }) if !is_results => {}
-                    _ => lacks_results = true,
+                if let Some(Rows::Live(made)) = rows {
+                    behind.push(made.clone());
                 }
             }
             for (window, rows) in all.iter().filter(|it| is_results && *it.0 < window) {
                 recall.note(*window, rows.as_ref().map(|it| matches!(it, Rows::Kept { is_provisional: false, .. })));
             }
-            inputs.insert(table.clone(), all.into_iter().filter_map(|(window, rows)| Some((window, rows?))).collect());
+            inputs.insert(table.clone(), all);
         }
-        let named = inputs.values().flatten().map(|(_, rows)| match rows {
+        let named = inputs.values().flat_map(BTreeMap::values).flatten().map(|rows| match rows {
             Rows::Live(made) => made.figures.label.id.clone(),
             Rows::Kept { id, is_provisional } => format!("{id:?}{is_provisional}"),
         });
@@ -200,8 +207,9 @@ impl Node {
             return Ok(made);
         }
         let failed = |error| NoFigures::NotNow(format!("schedule {:?} has no live result: {error}", of.name));
-        let figures = self.run_chained(setting, of, label, inputs, &behind).await.map_err(failed)?;
-        self.finish(setting, of, digest, figures, behind, lacks_results).await
+        let recipe = Recipe::new(setting, of, &label, inputs, behind);
+        let figures = self.run_chained(of, label, &recipe).await.map_err(failed)?;
+        self.finish(setting, of, digest, figures, Some(recipe)).await
     }
 
     /// Each window of a table that this window's job would read, unless it has not begun or is owed no result.
@@ -247,7 +255,10 @@ impl Node {
                     Err(error) => Some(kept.ok_or(error)?),
                 },
             };
-            Ok((rows.is_some() || (source.schedule.from..=open).contains(&window)).then_some((window, rows)))
+            // A backfill may have given it a history from before its start.
+            let listed = setting.briefing.history.get(table).and_then(|it| it.listed.keys().next());
+            let first = listed.map_or(source.schedule.from, |&it| it.min(source.schedule.from));
+            Ok((rows.is_some() || (first..=open).contains(&window)).then_some((window, rows)))
         };
         let starts = (range.start.start_unix_s..range.end.start_unix_s).step_by(window_s as usize);
         let all = try_join_all(Vec::from_iter(starts.map(|start_unix_s| rows(Window { start_unix_s })))).await?;
@@ -278,8 +289,7 @@ impl Node {
         of: &RankedSchedule,
         digest: Digest,
         figures: Figures,
-        behind: Vec<Arc<Made>>,
-        lacks_results: bool,
+        recipe: Option<Recipe>,
     ) -> Result<Arc<Made>, NoFigures> {
         let (own, coverage) = (figures.clone(), of.schedule.coverage.clone());
         let read = move || {
@@ -292,6 +302,6 @@ impl Node {
         if figures.label.is_of_island && is_closed && setting.briefing.history.contains_key(&table) {
             self.live.keep_live_page(PageId::new(&table, window, 0), sheet.csv.clone()).await;
         }
-        Ok(self.chains.keep(digest, Made { schedule: of.name.clone(), figures, sheet, behind, lacks_results }))
+        Ok(self.chains.keep(digest, Made { schedule: of.name.clone(), figures, sheet, recipe }))
     }
 }

@@ -15,7 +15,7 @@ use xorcast_model::engine::{OutputFormat, Plan, Query, QueryTable, Resources, Re
 use xorcast_model::{Blob, OwnWindow, Window};
 use xorcast_net::Class;
 
-use super::chain::{Inputs, Made, Rows, Setting};
+use super::chain::{Inputs, Made, Recipe, Rows, Setting};
 use crate::schedule::result_rows::{Fetched, Reading};
 use crate::small_queries::{CancelOnDrop, keeper, run_alone};
 use crate::{Error, Node, Result};
@@ -25,17 +25,16 @@ const RUN_TIME_MAX: Duration = Duration::from_secs(30);
 const TEXT_BYTES_MAX: usize = 64 << 20;
 
 /// By column, the values of which an island has readings.
-pub(super) type Keys = BTreeMap<String, BTreeSet<String>>;
+pub(crate) type Keys = BTreeMap<String, BTreeSet<String>>;
 
-impl Node {
-    pub(super) async fn run_chained(
-        &self,
+impl Recipe {
+    pub(super) fn new(
         setting: &Setting,
         of: &RankedSchedule,
-        mut label: Label,
+        label: &Label,
         inputs: Inputs,
-        behind: &[Arc<Made>],
-    ) -> Result<Figures> {
+        behind: Vec<Arc<Made>>,
+    ) -> Self {
         let (Setting { briefing, now_unix_ms, .. }, schedule, window) = (setting, &of.schedule, label.window);
         let table = |name: &String| {
             let stored = briefing.tables.get(name).or_else(|| briefing.history.get(name)?.table.as_ref());
@@ -52,11 +51,21 @@ impl Node {
             window: own,
             format: OutputFormat::Csv,
         };
-        let keys = if label.is_of_island { keys_in_reach(setting, behind) } else { Keys::new() };
-        let (answer, conflicting_rows) = self.run_over(briefing, query, inputs, keys.into()).await?;
+        let keys = if label.is_of_island { keys_in_reach(setting, &behind) } else { Keys::new() };
+        Self { briefing: briefing.clone(), query, inputs, keys: keys.into(), behind }
+    }
+}
+
+impl Node {
+    pub(super) async fn run_chained(&self, of: &RankedSchedule, mut label: Label, recipe: &Recipe) -> Result<Figures> {
+        let (Recipe { briefing, query, inputs, keys, .. }, schedule, window) = (recipe, &of.schedule, label.window);
+        let plan = self.plan(query.clone()).await?;
+        let (answer, conflicting_rows) =
+            self.run_over(briefing, plan, query.tables.clone(), inputs, keys.clone()).await?;
         label.conflicting_rows += conflicting_rows;
         let (coverage, mut due) = (schedule.coverage.clone(), Due::default());
-        due.progress = progress(now_unix_ms - window.start_unix_s * 1000, schedule.window_s, &[].into(), &[].into());
+        due.progress =
+            progress(query.now_unix_ms - window.start_unix_s * 1000, schedule.window_s, &[].into(), &[].into());
         let compose = move || {
             let frame = |piece: &Blob| Ok(zstd::bulk::compress(&piece.read_all()?, 1)?.into());
             let frames = answer.iter().map(frame).collect::<Result<Vec<_>>>()?;
@@ -66,16 +75,15 @@ impl Node {
     }
 
     /// Gives the output, and the conflicting rows. Of the history it reads only these `keys`.
-    pub(super) async fn run_over(
+    pub(crate) async fn run_over(
         &self,
         briefing: &Briefing,
-        query: Query,
-        inputs: Inputs,
+        plan: Arc<dyn Plan>,
+        tables: Vec<QueryTable>,
+        inputs: &Inputs,
         keys: Arc<Keys>,
     ) -> Result<(Vec<Blob>, u64)> {
-        let tables = query.tables.clone();
-        let (plan, cancel, resources) =
-            (self.plan(query).await?, CancelOnDrop(Arc::default()), &self.query_room.resources);
+        let (cancel, resources) = (CancelOnDrop(Arc::default()), &self.query_room.resources);
         let resources =
             Resources { scratch: resources.scratch.for_job(), abandoned: cancel.0.clone(), ..resources.clone() };
 
@@ -142,9 +150,10 @@ impl Node {
         &self,
         plan: &Arc<dyn Plan>,
         table: &QueryTable,
-        all: Option<&BTreeMap<Window, Rows>>,
+        all: Option<&BTreeMap<Window, Option<Rows>>>,
     ) -> Result<BTreeMap<Window, Rows>> {
-        let (plan, table, mut all) = (plan.clone(), table.clone(), all.cloned().unwrap_or_default());
+        let all = all.into_iter().flatten().filter_map(|(&window, rows)| Some((window, rows.clone()?)));
+        let (plan, table, mut all) = (plan.clone(), table.clone(), BTreeMap::from_iter(all));
         if schedule_behind(&table.name).is_some() {
             let windows = Vec::from_iter(all.keys().copied());
             let mut verdicts = self.cpu.planning(move || plan.results_read(&table, &windows)).await?.into_iter();
@@ -187,7 +196,7 @@ impl Node {
 /// The history of other keys would give figures for feeders of which the island knows nothing.
 fn keys_in_reach(setting: &Setting, behind: &[Arc<Made>]) -> Keys {
     let mut keys = Keys::new();
-    for made in behind.iter().flat_map(|it| it.chain()).filter(|it| it.behind.is_empty()) {
+    for made in behind.iter().flat_map(|it| it.chain()).filter(|it| it.recipe.is_none()) {
         let coverage =
             setting.all.iter().find(|it| it.name == made.schedule).and_then(|it| it.schedule.coverage.as_ref());
         coverage.inspect(|it| keys.entry(it.key.clone()).or_default().extend(made.sheet.keys_in_reach()));

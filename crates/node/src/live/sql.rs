@@ -61,11 +61,11 @@ impl Node {
         for (table, name) in query.tables.iter().filter_map(|it| Some((&it.name, it.name.strip_prefix(LIVE_PREFIX)?))) {
             let made = self.made_live(name, None).await?;
             notices.push(describe(table, &made.figures.label));
-            inputs.insert(table.clone(), [(made.figures.label.window, Rows::Live(made))].into());
+            inputs.insert(table.clone(), [(made.figures.label.window, Some(Rows::Live(made)))].into());
         }
         let (node, briefing) = (self.in_background(), self.live.briefing());
-        let (pieces, _) =
-            node.run_over(&briefing, Query { sql: outline.sql, ..query }, inputs, Default::default()).await?;
+        let (tables, plan) = (query.tables.clone(), node.plan(Query { sql: outline.sql, ..query }).await?);
+        let (pieces, _) = node.run_over(&briefing, plan, tables, &inputs, Default::default()).await?;
         let file = OutputFile {
             format: request.format,
             is_provisional: true,

@@ -5,16 +5,19 @@
 //! | `options` | What `schedule set` takes for an alert |
 //! | `watch` | The loop of the leader, or of an island's first box |
 //! | `committed`, `live` | Where each of the two gets its findings |
+//! | `ground`, `evidence` | What a result was made from, and for which keys all that is known |
 //! | `changes`, `report` | The API |
 
 mod changes;
 mod committed;
+mod evidence;
+mod ground;
 mod live;
 mod options;
 mod report;
 mod watch;
 
-use xorcast_catalog::{RankedSchedule, Schedule, schedule_behind};
+use xorcast_catalog::{Coverage, RankedSchedule, Schedule, schedule_behind};
 
 pub(crate) use self::options::{alert_of, check_chains, options_of};
 pub(crate) use self::watch::Watches;
@@ -38,6 +41,7 @@ fn chain<'a>(of: &'a RankedSchedule, all: &'a [RankedSchedule]) -> Vec<&'a Ranke
     chain
 }
 
-fn counts_by(schedule: &Schedule, key: &str) -> bool {
-    schedule.coverage.as_ref().is_some_and(|it| it.key == key)
+/// Its columns, if it counts readings by this key.
+fn counting<'a>(schedule: &'a Schedule, key: &str) -> Option<&'a Coverage> {
+    schedule.coverage.as_ref().filter(|it| it.key == key)
 }

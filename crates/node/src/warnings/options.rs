@@ -6,7 +6,7 @@ use xorcast_model::engine::OutputFormat;
 use xorcast_schedule::Deadline;
 use xorcast_warn::Terms;
 
-use super::{chain, counts_by};
+use super::{chain, counting};
 use crate::{Error, ErrorKind, Node, Result, api};
 
 const MILLION: f64 = 1e6;
@@ -73,7 +73,7 @@ pub(crate) fn check_chains(set: &RankedSchedule, others: &[RankedSchedule]) -> R
     for of in &all {
         let Some(Alert { key, when, .. }) = &of.schedule.alert else { continue };
         let (chain, name) = (chain(of, &all), &of.name);
-        let is_counted = chain.iter().skip(when.is_none().into()).any(|it| counts_by(&it.schedule, key));
+        let is_counted = chain.iter().skip(when.is_none().into()).any(|it| counting(&it.schedule, key).is_some());
         if is_counted || chain.iter().all(|it| it.name != set.name) {
             continue;
         }

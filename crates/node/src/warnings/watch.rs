@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_catalog::{Command, Leadership, RECEIVERS, RankedSchedule, SCHEDULER, Setting, WARNINGS};
 use xorcast_model::{Digest, Moment, SegmentId, Window};
-use xorcast_warn::{Board, Place, Receiver, Receivers, Sender, Sentry, View};
+use xorcast_warn::{Board, Place, Receiver, Receivers, Sender, Sentry, Told, View};
 
 use super::changes::open_receivers;
 use super::options::terms_of;
@@ -38,6 +38,8 @@ struct Watch {
     /// `None` while the board is not known.
     view: watch::Sender<Option<View>>,
     receivers: Mutex<BTreeMap<String, api::Receiver>>,
+    /// By receiver, until the board has taken it in.
+    told: Mutex<BTreeMap<String, Told>>,
 }
 
 #[derive(Clone, Copy)]
@@ -198,7 +200,8 @@ impl Keeper {
         let (unix_ms, place) = (node.best_unix_ms(), basis.place(node));
         let overdue = Vec::from_iter(sentries.values().map(|it| it.overdue(unix_ms)));
         let seen = Some((sentries.clone(), overdue));
-        if self.seen == seen {
+        let told = std::mem::take(&mut *watch.told.lock());
+        if self.seen == seen && told.is_empty() {
             // No news, but the next visit goes by it.
             watch.view.send_if_modified(|view| {
                 view.iter_mut().for_each(|view| (view.unix_ms, view.place) = (unix_ms, place.clone()));
@@ -210,6 +213,7 @@ impl Keeper {
         let island = if let Basis::Island(segment) = basis { Some(segment) } else { None };
         let follow = move || {
             let mut board = before.clone();
+            told.values().for_each(|it| board.note(it));
             board.follow(&alerts, island, unix_ms);
             ((board != before).then(|| board.seal()), board)
         };
@@ -262,7 +266,10 @@ async fn keep_visiting(node: &Node, basis: Basis<'_>, watch: &Watch, name: &str,
             }
             news.borrow_and_update().clone()
         };
-        let (error, unix_ms) = (sender.visit(view).await.err(), node.best_unix_ms());
+        let (visit, unix_ms) = (sender.visit(view).await, node.best_unix_ms());
+        let error = visit.as_ref().err().cloned();
+        let told = visit.ok().flatten().filter(|it| !it.warnings.is_empty());
+        watch.told.lock().extend(told.map(|it| (name.to_owned(), it)));
         if let Some(status) = watch.receivers.lock().get_mut(name) {
             if let Some(error) = error.as_ref().filter(|_| status.error.is_none()) {
                 tracing::warn!(receiver = name, error, "warnings cannot be sent, and will be tried again");

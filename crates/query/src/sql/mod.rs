@@ -97,8 +97,24 @@ pub struct Compiled {
     pub lookups: Vec<String>,
 }
 
-pub fn compile(query: &Query, tables: &[Table]) -> Result<Compiled> {
-    let (plan, header, tables, roundings) = analyze(query, tables)?;
+/// Changes a plan that has its types, and its header.
+pub type Rewrite<'a> = &'a dyn Fn(LogicalPlan, &mut Vec<String>, &[&Table]) -> Result<LogicalPlan>;
+
+pub fn as_written(plan: LogicalPlan, _: &mut Vec<String>, _: &[&Table]) -> Result<LogicalPlan> {
+    Ok(plan)
+}
+
+/// Before the steps that only running it needs.
+pub struct Optimized<'a> {
+    pub plan: LogicalPlan,
+    pub tables: Vec<&'a Table>,
+    header: Vec<String>,
+    notes: Vec<Option<ColumnNote>>,
+}
+
+pub fn optimized<'a>(query: &Query, tables: &'a [Table], rewrite: Rewrite) -> Result<Optimized<'a>> {
+    let (plan, mut header, tables, roundings) = analyze(query, tables)?;
+    let plan = rewrite(plan, &mut header, &tables)?;
     let passes = [time::microseconds::apply, comparisons::apply, layers::apply, correlated::apply, semantics::apply];
     let plan = passes.iter().try_fold(plan, |plan, pass| pass(plan))?;
     let note = |(field, roundings): (&FieldRef, Roundings)| match field.data_type() {
@@ -107,7 +123,11 @@ pub fn compile(query: &Query, tables: &[Table]) -> Result<Compiled> {
     };
     let notes = plan.schema().fields().iter().zip(roundings).map(note).take(header.len()).collect();
     let plan = optimizer::optimize(bounds::on_calls(time::zones::in_output(plan)?)?, query.now_unix_ms)?;
+    Ok(Optimized { plan, tables, header, notes })
+}
 
+pub fn compile(query: &Query, tables: &[Table], rewrite: Rewrite) -> Result<Compiled> {
+    let Optimized { plan, tables, header, notes } = optimized(query, tables, rewrite)?;
     let (plan, order) = order::of_output(guards::apply(plan)?)?;
     let plan = keys::apply(bounds::on_operators(plan)?, &tables)?;
     let lookups = tables.iter().map(|table| table.info()).filter(|it| it.is_lookup).map(|it| it.name).collect();

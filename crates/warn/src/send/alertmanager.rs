@@ -13,7 +13,7 @@ use xorcast_model::SegmentId;
 
 use super::{ANSWER_WAIT_MAX, HELD_BYTES_MAX, aside};
 use crate::receiver::label_name;
-use crate::{Notice, Receiver, Recollection, Subject, Topic, View};
+use crate::{Notice, Receiver, Recollection, Subject, Told, Topic, View};
 
 const SOURCE: &str = "xorcast";
 const STALE_NAME: &str = "XorcastAlertStale";
@@ -39,7 +39,7 @@ pub(super) async fn visit(
     url: &Url,
     recollection: &mut Recollection,
     view: impl Future<Output = Result<View>>,
-) -> Result<()> {
+) -> Result<Told> {
     let client = Client::builder().redirect(redirect::Policy::none()).no_proxy();
     let mut client = client.connect_timeout(ANSWER_WAIT_MAX).read_timeout(ANSWER_WAIT_MAX);
     for certificate in Certificate::from_pem_bundle(receiver.authority.as_deref().unwrap_or_default().as_bytes())? {
@@ -58,12 +58,13 @@ pub(super) async fn visit(
     });
     let (firing, view) = (firing.await?.context("it is not Alertmanager")?, view.await?);
     let held = recollection.complete(&life, firing, &view);
-    for notices in aside(move || view.notices(&held)).await?.chunks(ALERTS_PER_POST) {
+    let (notices, view) = aside(move || (view.notices(&held), view)).await?;
+    for notices in notices.chunks(ALERTS_PER_POST) {
         let body = serde_json::to_vec(&Vec::from_iter(notices.iter().map(|it| write(it, &receiver.labels, now))))?;
         ask(client.post(&alerts).header(CONTENT_TYPE, "application/json").body(body)).await?;
         recollection.note(notices);
     }
-    Ok(())
+    Ok(recollection.told(&view))
 }
 
 /// Also gives the time by Alertmanager's own clock. It would ignore an end that lay in its future.

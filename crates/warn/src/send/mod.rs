@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tokio::time::timeout;
 
-use crate::{Receiver, Recollection, View};
+use crate::{Receiver, Recollection, Told, View};
 
 /// For each answer.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(10);
@@ -28,12 +28,12 @@ impl Sender {
 
     /// `view` is awaited once the receiver has answered, so that a slow one gets the newest word. It gives none if this box
     /// may no longer speak.
-    pub async fn visit(&mut self, view: impl Future<Output = Option<View>>) -> Result<(), String> {
+    pub async fn visit(&mut self, view: impl Future<Output = Option<View>>) -> Result<Option<Told>, String> {
         let (url, view) = (self.receiver.parsed()?, async { view.await.context("this box may no longer lead") });
         let visit = async {
             match url.scheme() {
-                "mqtt" | "mqtts" => mqtt::visit(&self.receiver, &url, view).await,
-                _ => alertmanager::visit(&self.receiver, &url, &mut self.recollection, view).await,
+                "mqtt" | "mqtts" => mqtt::visit(&self.receiver, &url, view).await.map(|()| None),
+                _ => alertmanager::visit(&self.receiver, &url, &mut self.recollection, view).await.map(Some),
             }
         };
         let visited = timeout(VISIT_TIME_MAX, visit).await.context("it is too slow");

@@ -39,3 +39,4 @@ mod stored_formats_0_6;
 mod stored_formats_0_7;
 mod stored_zones;
 mod upgrade;
+mod warnings;

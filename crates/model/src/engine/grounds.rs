@@ -1,0 +1,32 @@
+//! What the answer of a query rests on. A warning is cleared only if all of that is known.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::{Plan, Query, Result};
+
+/// By table, every time that its rows may have or should have, in seconds since 1970.
+pub type Times = BTreeMap<String, Vec<i64>>;
+
+/// What a table's rows of one time are to a query. Most comes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    /// They can make no difference.
+    Unused,
+    /// It tests their `missing_share`, and pools what passes with other times. So it is made to do without any one.
+    Sifted,
+    Used,
+}
+
+pub trait Examiner: Send + Sync {
+    /// One for each of `times`. What it does not understand is needed.
+    fn needs(&self, query: &Query, times: &Times) -> Result<BTreeMap<String, Vec<Need>>>;
+
+    /// Gives each value of the column `key` for which the query's tests of readings come to true or false. It lacks those
+    /// that a join drops, and those whose tests are NULL.
+    fn plan_decided_keys(&self, query: &Query, key: &str) -> Result<Arc<dyn Plan>>;
+
+    /// SQL for the times at which a table has all the values that the query reads. Any further columns name a series, such
+    /// as a weather station. `None` if the table has no times, or the query does not read it.
+    fn census_sql(&self, query: &Query, table: &str) -> Result<Option<String>>;
+}

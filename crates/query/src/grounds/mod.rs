@@ -1,0 +1,58 @@
+//! What the answer of a query rests on.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `needs` | Which times of a table can reach the answer, through filters and joins |
+//! | `decided` | The keys that a query has judged, whether or not they pass |
+//! | `marks` | Which columns are made from which |
+//! | `census` | The times at which a table has values |
+
+mod census;
+mod decided;
+mod marks;
+mod needs;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use datafusion::logical_expr::LogicalPlan;
+use itertools::Itertools;
+use xorcast_model::engine::{EngineError, Examiner, Need, Plan, Query, Result, Source, Times};
+use xorcast_table::Table;
+
+use crate::error::{invalid, without_panic};
+use crate::leaf::{self, Leaf, Origin};
+use crate::plan::SqlPlan;
+use crate::{SqlEngine, sql};
+
+impl Examiner for SqlEngine {
+    fn needs(&self, query: &Query, times: &Times) -> Result<BTreeMap<String, Vec<Need>>> {
+        examine(query, |plan, tables| needs::of(plan, tables, times))
+    }
+
+    fn plan_decided_keys(&self, query: &Query, key: &str) -> Result<Arc<dyn Plan>> {
+        let rewrite = |plan, header: &mut _, tables: &[&Table]| decided::keys(plan, header, tables, key);
+        Ok(Arc::new(without_panic(EngineError::Invalid, || SqlPlan::rewritten(query, self.lookups.clone(), &rewrite))?))
+    }
+
+    fn census_sql(&self, query: &Query, table: &str) -> Result<Option<String>> {
+        examine(query, |plan, tables| census::sql(plan, tables, table))
+    }
+}
+
+fn examine<T>(query: &Query, look: impl FnOnce(&LogicalPlan, &[&Table]) -> T) -> Result<T> {
+    without_panic(EngineError::Invalid, || {
+        let tables: Vec<Table> = query.tables.iter().map(|table| Table::parse(&table.definition)).try_collect()?;
+        let sql::Optimized { plan, tables, .. } = sql::optimized(query, &tables, &sql::as_written).map_err(invalid)?;
+        Ok(look(&plan, &tables))
+    })
+}
+
+/// The table that this plan only scans, and the places there of its columns.
+fn scanned<'a>(plan: &LogicalPlan, tables: &[&'a Table]) -> Option<(&'a Table, Vec<usize>)> {
+    let (own @ Leaf { origin: Origin::Stored(Source::Table(name)), .. }, scan) = Leaf::of(plan)? else { return None };
+    Some((tables.iter().find(|it| it.name() == name)?, leaf::projection(own, scan)))
+}
+
+#[cfg(test)]
+mod tests;

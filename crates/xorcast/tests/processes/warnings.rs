@@ -1,0 +1,217 @@
+//! A key is clear only if everything that its answer rests on is known. The windows lie in the past, so no test waits for one.
+
+use serde_json::Value;
+use xorcast_model::Window;
+
+use crate::harness::{Site, eventually};
+
+/// What a feeder's two meters read.
+type Meters = &'static [u32];
+const FINE: Meters = &[1, 1];
+const OVER: Meters = &[9, 9];
+const SHORT: Meters = &[1];
+const LOAD: &str = "SELECT feeder, sum(kw) AS kw, count(kw) AS n FROM r GROUP BY 1";
+const COUNTED: &str = "--key feeder --count n";
+
+/// The feeders a and b, and an alert that is called `over`.
+struct Room {
+    site: Site,
+    first: Window,
+}
+
+impl Room {
+    fn new(tables: &[&str]) -> Self {
+        let it = Self { site: Site::new(), first: Window::containing(chrono::Utc::now().timestamp() - 6 * 3600, 900) };
+        it.site.ok("cluster up --cluster c --nodes-per-segment 3 --threads 1");
+        for table in ["r (ts TIMESTAMP, feeder VARCHAR, meter BIGINT, kw BIGINT)"].iter().chain(tables) {
+            it.site.write("t.sql", &format!("CREATE TABLE {table}"));
+            it.site.ok("table create --cluster c --schema t.sql");
+        }
+        it
+    }
+
+    fn window(&self, index: i64) -> Window {
+        Window { start_unix_s: self.first.start_unix_s + 900 * index }
+    }
+
+    fn time(&self, index: i64) -> String {
+        self.window(index).to_string().replace('Z', ":00Z")
+    }
+
+    fn set(&self, name: &str, sql: &str, options: &str) {
+        self.site.write("job.sql", sql);
+        self.site.ok(&format!("schedule set --cluster c --name {name} --sql job.sql --from {} {options}", self.first));
+    }
+
+    fn alert(&self, sql: &str, options: &str) {
+        self.set("over", sql, &format!("--alert feeder --stale-after 86400 {options}"));
+    }
+
+    /// Gives the file's name. Meters are numbered from `first_meter`.
+    fn readings(&self, index: i64, first_meter: usize, [a, b]: [Meters; 2]) -> String {
+        let (name, time) = (format!("{index}-{first_meter}.csv"), self.time(index));
+        let meters =
+            [("a", a), ("b", b)].into_iter().flat_map(|(key, all)| all.iter().zip(0..).map(move |it| (key, it)));
+        let rows = meters.map(|(key, (kw, at))| format!("{time},{key},{},{kw}\n", first_meter + at));
+        self.site.write(&name, &format!("ts,feeder,meter,kw\n{}", String::from_iter(rows)));
+        name
+    }
+
+    fn load(&self, index: i64, meters: [Meters; 2]) {
+        self.site.ok(&format!("load --cluster c --table r {}", self.readings(index, 0, meters)));
+    }
+
+    /// With a receipt, as box `node`'s collector.
+    fn push(&self, table: &str, index: i64, node: usize, meters: [Meters; 2]) {
+        let (window, file) = (self.window(index), self.readings(index, node, meters));
+        let sha256 = hex::encode(ring::digest::digest(&ring::digest::SHA256, self.site.read(&file).as_bytes()));
+        self.site.write("receipt", &format!("{sha256}  {file}\n"));
+        self.site.ok(&format!(
+            "ingest --cluster c --node n00{node} --table {table} --window {window} --receipt receipt {file}"
+        ));
+    }
+
+    fn look_up(&self, table: &str, text: &str) {
+        self.site.write("lookup.csv", text);
+        self.site.ok(&format!("ingest --cluster c --node n000 --table {table} lookup.csv"));
+    }
+
+    /// Once this window is judged, just these keys fire, and each for a reason that has these words if it is unknown.
+    #[track_caller]
+    fn expect(&self, index: i64, wanted: &[(&str, &str)]) {
+        let (window, mut list) = (self.window(index).to_string(), Value::Null);
+        let reason = |warning: &Value| warning["unknown"].as_str().unwrap_or_default().to_owned();
+        eventually("the alert has judged the window", || {
+            let before = std::mem::replace(&mut list, self.site.ok_json("warning list --cluster c --json"));
+            if before != list {
+                println!("{list}");
+            }
+            let firing = list["firing"].as_array().unwrap();
+            let is_settled = |it: &Value| match wanted.iter().find(|(key, _)| it["key"] == *key) {
+                Some((_, "")) => it["window"] == window,
+                Some((_, words)) => reason(it).contains(words),
+                None => false,
+            };
+            list["alerts"][0]["window"] == window && firing.iter().all(is_settled) && {
+                assert!(
+                    firing.len() == wanted.len() || wanted.iter().any(|it| it.1.is_empty()),
+                    "false all-clear: {list:#}"
+                );
+                firing.len() == wanted.len()
+            }
+        });
+    }
+}
+
+const BOTH: &[(&str, &str)] = &[("a", ""), ("b", "")];
+
+#[test]
+fn a_short_window_in_the_history_holds_its_own_keys_and_only_while_the_forecast_uses_it() {
+    let room = Room::new(&[]);
+    room.set("load", LOAD, COUNTED);
+    let forecast = "SELECT feeder, kw FROM results.load JOIN generate_series(1, 1)
+        ON window_start = window_start() + (value - 3) * INTERVAL '15 minutes'";
+    room.set("forecast", forecast, "--lookback 7200 --lookahead 0");
+    room.alert("SELECT feeder, kw FROM results.forecast WHERE kw > 10", "");
+    [[OVER; 2], [SHORT, FINE], [FINE; 2]].into_iter().zip(0..).for_each(|(meters, index)| room.load(index, meters));
+    room.expect(2, BOTH);
+    room.load(3, [FINE; 2]);
+    room.expect(3, &[("a", "which lacks 50.00%")]);
+    room.load(4, [FINE; 2]);
+    room.expect(4, &[]);
+}
+
+#[test]
+fn a_hole_in_the_weather_clears_nothing() {
+    let room = Room::new(&["weather (ts TIMESTAMP, temp BIGINT)"]);
+    // Weather of the past would give its windows jobs.
+    const AHEAD: i64 = 48;
+    let issue = |name: &str, temps: &[(i64, &str)]| {
+        let rows = temps.iter().map(|&(index, temp)| format!("{},{temp}\n", room.time(AHEAD + index)));
+        room.site.write(name, &format!("ts,temp\n{}", String::from_iter(rows)));
+        room.site.ok(&format!("load --cluster c --table weather {name}"));
+    };
+    issue("mild.csv", &[(0, "0"), (1, "0"), (3, "0"), (5, "0"), (6, ""), (7, "0"), (8, "0"), (9, "0")]);
+    issue("hot.csv", &[(2, "20")]);
+    room.set("load", LOAD, COUNTED);
+    let forecast = "SELECT feeder, max(kw + temp) AS kw FROM results.load, weather
+        WHERE ts >= window_end() + INTERVAL '12 hours' GROUP BY 1";
+    room.set("forecast", forecast, "--lookback 0 --lookahead 45000 --forecasts");
+    room.alert("SELECT feeder, kw FROM results.forecast WHERE kw > 10", "");
+    room.load(0, [FINE; 2]);
+    room.expect(0, BOTH);
+    room.site.ok(&format!(
+        "table withdraw --cluster c --table weather --source @load --window {} --file hot.csv",
+        room.window(AHEAD + 2)
+    ));
+    for (index, hole) in [(0, 2), (3, 4), (5, 6)] {
+        room.load(index, [FINE; 2]);
+        let hole = format!("\"weather\" for {}", room.window(AHEAD + hole));
+        room.expect(index, &[("a", &hole), ("b", &hole)]);
+    }
+    room.load(6, [FINE; 2]);
+    room.expect(6, &[]);
+}
+
+#[test]
+fn a_key_that_has_lost_its_rating_is_not_cleared() {
+    let room = Room::new(&["ratings (name VARCHAR, kw BIGINT) WITH (lookup = true)"]);
+    room.look_up("ratings", "name,kw\na,10\nb,10\n");
+    room.set("load", LOAD, COUNTED);
+    room.alert("SELECT feeder, l.kw FROM results.load l JOIN ratings r ON name = feeder WHERE l.kw > r.kw", "");
+    room.load(0, [OVER; 2]);
+    room.expect(0, BOTH);
+    for (index, ratings) in [(1, "b,20\n"), (2, "a,\nb,20\n")] {
+        room.look_up("ratings", &format!("name,kw\n{ratings}"));
+        room.load(index, [OVER; 2]);
+        room.expect(index, &[("a", "has no row for it")]);
+    }
+    room.look_up("ratings", "name,kw\na,20\nb,20\n");
+    room.load(3, [OVER; 2]);
+    room.expect(3, &[]);
+}
+
+#[test]
+fn max_missing_is_for_readings_that_stay_away_and_not_for_late_ones() {
+    let room = Room::new(&[]);
+    let push = |index, node, meters| room.push("r", index, node, meters);
+    let (small, large): ([Meters; 2], [Meters; 2]) = ([&[1]; 2], [&[20]; 2]);
+    push(0, 0, small);
+    push(0, 1, large);
+    room.set("load", LOAD, COUNTED);
+    room.alert("SELECT feeder, kw FROM results.load WHERE kw > 10", "--max-missing 0.5");
+    room.expect(0, BOTH);
+    push(1, 0, small);
+    room.expect(1, &[("a", "may yet come"), ("b", "may yet come")]);
+    push(2, 0, small);
+    room.expect(2, &[]);
+}
+
+#[test]
+fn new_meters_elsewhere_do_not_make_up_for_a_dead_one() {
+    let room = Room::new(&["m (name VARCHAR, since TIMESTAMP) WITH (lookup = true)"]);
+    room.look_up("m", "name,since\na,2000-01-01\nb,2000-01-01\n");
+    let load = "SELECT name AS feeder, sum(kw) AS kw, count(kw) AS n FROM r JOIN m ON name = feeder AND ts >= since GROUP BY 1";
+    room.set("load", load, &format!("{COUNTED} --lookback 0"));
+    room.alert("SELECT feeder, kw FROM results.load WHERE kw > 10", "");
+    room.load(0, [OVER; 2]);
+    room.expect(0, BOTH);
+    room.load(1, [SHORT, &[1, 1, 1]]);
+    room.expect(1, &[("a", "of its readings")]);
+}
+
+#[test]
+fn one_count_does_not_speak_for_two_tables() {
+    let room = Room::new(&["other (ts TIMESTAMP, feeder VARCHAR, meter BIGINT, kw BIGINT)"]);
+    let push = |index, table, meters| room.push(table, index, 0, meters);
+    push(0, "r", [FINE; 2]);
+    push(0, "other", [OVER; 2]);
+    let both = "(SELECT feeder, kw, 1 AS n FROM r UNION ALL SELECT feeder, kw, 0 FROM other)";
+    room.set("load", &format!("SELECT feeder, sum(kw) AS kw, sum(n) AS n FROM {both} GROUP BY 1"), COUNTED);
+    room.alert("SELECT feeder, kw FROM results.load WHERE kw > 10", "");
+    room.expect(0, BOTH);
+    push(1, "r", [FINE; 2]);
+    room.expect(1, &[("a", "may lack input"), ("b", "may lack input")]);
+    push(1, "other", [FINE; 2]);
+    room.expect(1, &[]);
+}
