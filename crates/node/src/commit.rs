@@ -108,7 +108,7 @@ async fn input_of(node: &Node, lead: &Leadership, job: &Job) -> Result<PinnedInp
             Err(error) => Err(JobError::Unavailable { reason: error.to_string(), nodes: Vec::new() }),
         });
         let hindrance = Hindrance { node, lead, job };
-        let error = match hindrance.checking(read, |is_repeat| hindrance.check_manifests(is_repeat)).await {
+        let error = match hindrance.checking(read, |cause| hindrance.check_manifests(cause)).await {
             Err(error @ JobError::Unavailable { .. }) => error,
             outcome => return outcome,
         };

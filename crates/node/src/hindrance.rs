@@ -12,6 +12,13 @@ use crate::Node;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Why the keepers are asked.
+#[derive(Clone, Copy)]
+pub(crate) enum Cause {
+    Late,
+    Failed,
+}
+
 pub(crate) struct Hindrance<'a> {
     pub node: &'a Node,
     pub lead: &'a Leadership,
@@ -31,7 +38,7 @@ impl Hindrance<'_> {
         shunned: &BTreeSet<SegmentId>,
     ) -> Option<Result<T, JobError>> {
         tokio::select! { biased;
-            outcome = self.checking(work, |is_repeat| self.check_input(is_repeat)) => Some(outcome),
+            outcome = self.checking(work, |cause| self.check_input(cause)) => Some(outcome),
             () = self.until_more_is_needless(shunned), if self.job.schedule.is_some() => None,
         }
     }
@@ -40,16 +47,15 @@ impl Hindrance<'_> {
     pub async fn checking<T, F: Future<Output = ()>>(
         &self,
         work: impl Future<Output = Result<T, JobError>>,
-        check: impl Fn(bool) -> F,
+        check: impl Fn(Cause) -> F,
     ) -> Result<T, JobError> {
         let Some(schedule) = self.schedule() else { return work.await };
         let check_when_late = async {
             sleep(Duration::from_millis(Deadline::of(&schedule).doubt_ms().unsigned_abs())).await;
-            let mut is_repeat = false;
             loop {
                 // The packs that are left may be enough only with those of a segment that is yet to be found poor.
                 let more_are_poor = self.node.lookout.until_more_are_poor();
-                check(std::mem::replace(&mut is_repeat, true)).await;
+                check(Cause::Late).await;
                 more_are_poor.await;
             }
         };
@@ -58,7 +64,7 @@ impl Hindrance<'_> {
             never = check_when_late => never,
         };
         if matches!(outcome, Err(JobError::Unavailable { .. })) {
-            check(false).await;
+            check(Cause::Failed).await;
         }
         outcome
     }
@@ -86,27 +92,26 @@ impl Hindrance<'_> {
         }
     }
 
-    pub async fn check_manifests(&self, is_repeat: bool) {
+    pub async fn check_manifests(&self, cause: Cause) {
         let id = self.job.id.clone();
         let manifests = self.lead.study(move |state| state.with_files(|it| it.pinned_input(&id)).1).await;
-        self.check_packs(manifests.iter().map(|it| it.stored.object.clone()).collect(), is_repeat).await;
+        self.check_packs(manifests.iter().map(|it| it.stored.object.clone()).collect(), cause).await;
     }
 
-    async fn check_input(&self, is_repeat: bool) {
+    async fn check_input(&self, cause: Cause) {
         let Some(PinnedInput { files, results, .. }) = self.input().await else { return };
         let outputs = results.values().flatten().flat_map(|bundle| bundle.objects().cloned());
         let objects = Vec::from_iter(outputs.chain(files.into_values().flatten().flat_map(|file| file.objects)));
-        self.check_packs(objects, is_repeat).await;
+        self.check_packs(objects, cause).await;
     }
 
     /// It outlasts the job, since the one that takes its place needs the answer.
-    async fn check_packs(&self, objects: Vec<Object>, is_repeat: bool) {
+    async fn check_packs(&self, objects: Vec<Object>, cause: Cause) {
         let lookout = self.node.lookout.clone();
         let check = async move {
-            if is_repeat {
-                lookout.check_packs_lent_to_poor(objects).await
-            } else {
-                lookout.check_packs(&objects).await
+            match cause {
+                Cause::Late => lookout.check_likely_losses(objects).await,
+                Cause::Failed => lookout.check_packs(&objects).await,
             }
         };
         _ = tokio::spawn(check).await;

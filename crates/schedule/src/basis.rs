@@ -190,12 +190,11 @@ impl Basis<'_> {
     }
 
     /// So that the next work goes without what is lost.
-    pub async fn check_packs(self, scheduler: &Scheduler, Input { gathered, .. }: &Input, has_failed: bool) {
+    pub async fn check_packs(self, scheduler: &Scheduler, Input { gathered, .. }: &Input) {
         let objects = |input: &PinnedInput, table: &String| Vec::<Object>::from_iter(input.objects(table).cloned());
         let of = |tables: Vec<&String>| Vec::from_iter(tables.into_iter().flat_map(|it| objects(&gathered.input, it)));
         match self {
-            Self::Log(_) if has_failed => scheduler.lookout.check_packs(&of(gathered.files.keys().collect())).await,
-            Self::Log(_) => scheduler.lookout.check_packs_lent_to_poor(of(gathered.files.keys().collect())).await,
+            Self::Log(_) => scheduler.lookout.check_likely_losses(of(gathered.files.keys().collect())).await,
             Self::Island(island) => island.check_packs(&of(gathered.input.files.keys().collect())).await,
         }
     }

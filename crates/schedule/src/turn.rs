@@ -89,7 +89,7 @@ impl Turn<'_> {
         };
         self.worker.release(key);
         if !matches!(outcome, Ok(Ok(_))) && !must_yield() {
-            self.basis.check_packs(self.scheduler, input, !matches!(outcome, Err(Break::HeldUp))).await;
+            self.basis.check_packs(self.scheduler, input).await;
         }
         outcome
     }

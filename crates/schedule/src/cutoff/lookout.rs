@@ -3,12 +3,11 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::Leadership;
-use xorcast_model::{Grid, Object, SegmentId};
+use xorcast_model::{Grid, SegmentId};
 use xorcast_net::{Lateness, Link};
 use xorcast_vault::Vault;
 
@@ -84,14 +83,6 @@ impl Lookout {
         let cut_off = cut_off_segments(&self.link.grid(), &self.link.health().borrow().down, faults_max);
         self.absences.lock().note(&cut_off, Instant::now());
         cut_off
-    }
-
-    /// A sound segment's input may be left whole only with the packs of a poor one. Nothing else is asked about.
-    pub async fn check_packs_lent_to_poor(&self, mut objects: Vec<Object>) {
-        let (grid, poor) = (self.link.grid(), self.poor_segments());
-        let is_poor = |node| grid.segment_of(node).is_some_and(|it| poor.contains(&it));
-        objects.retain(|it| !it.placement.keepers.iter().map(|it| is_poor(it.node)).all_equal());
-        self.check_packs(&objects).await;
     }
 
     /// Those that this box has found badly joined to the others. Only a coordinator looks.

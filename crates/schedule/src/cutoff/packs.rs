@@ -11,6 +11,7 @@ use xorcast_vault::{margin, may_be_readable};
 use super::Lookout;
 
 const RECHECK_INTERVAL: Duration = Duration::from_secs(3);
+const OBJECTS_CHECKED_BLINDLY_MAX: usize = 500;
 /// Each takes half a kilobyte. One that is forgotten costs a job that fails, and finds it again.
 const WITNESSES_MAX: usize = 2_000;
 /// Each takes about 40 bytes.
@@ -26,8 +27,29 @@ pub(super) struct Witness {
     stands_for: Vec<ObjectId>,
 }
 
+fn keepers(object: &Object) -> impl Iterator<Item = NodeId> {
+    object.placement.keepers.iter().map(|it| it.node)
+}
+
 impl Lookout {
-    /// Asks the keepers whether they still have these, for work that has failed or is late.
+    /// For work that is late, or a round that has failed. The grid may be overloaded, and to ask about all of a large window
+    /// takes seconds of the leader's air. A lost disk shows in a keeper's first pack, so that tells which others are in doubt.
+    pub async fn check_likely_losses(&self, mut objects: Vec<Object>) {
+        if objects.len() > OBJECTS_CHECKED_BLINDLY_MAX {
+            let (grid, poor, mut sampled) = (self.link.grid(), self.poor_segments(), BTreeSet::new());
+            let has_new_keeper = |it: &&Object| keepers(it).filter(|&node| sampled.insert(node)).count() > 0;
+            let words =
+                self.vault.words_of_keepers(&Vec::from_iter(objects.iter().filter(has_new_keeper).cloned())).await;
+            let forgetful = BTreeSet::from_iter(words.into_iter().filter(|it| !it.1).map(|((_, node), _)| node));
+            let is_away = |node| !self.link.is_up(node) || grid.segment_of(node).is_none_or(|it| poor.contains(&it));
+            objects.retain(|it| {
+                margin(it, |node| is_away(node) || forgetful.contains(&node)) < 0 && !keepers(it).all(is_away)
+            });
+        }
+        self.check_packs(&objects).await;
+    }
+
+    /// Asks the keepers whether they still have these.
     pub async fn check_packs(&self, objects: &[Object]) {
         let unreadable = self.unreadable(objects).await;
         let mut alike = BTreeMap::<_, Vec<_>>::new();
@@ -69,8 +91,7 @@ impl Lookout {
             words.get(&(object.id, node)).map_or_else(did_lack, |has| !has)
         };
         let is_lost = |object: &Object, node| lacks(object, node) || is_gone(node) || is_poor(node);
-        let lacking =
-            |it: &Object| it.placement.keepers.iter().map(|it| it.node).filter(|&node| lacks(it, node)).collect();
+        let lacking = |it: &Object| keepers(it).filter(|&node| lacks(it, node)).collect();
         let mut short: Vec<(_, BTreeSet<_>)> = objects.iter().map(|it| (it, lacking(it))).collect();
         // That a segment is poor is known already.
         short.retain(|(it, lacking)| match lacking.is_empty() {
@@ -118,6 +139,11 @@ mod tests {
 
     /// Whether an object is called unreadable after its keepers have restarted, and this has been done to them.
     async fn is_called_unreadable(is_poor: bool, harm: impl Fn(&MemoryDisk, &Cpu)) -> bool {
+        check(1, is_poor, harm).await.0
+    }
+
+    /// The same among so many, and the bytes that the check has cost.
+    async fn check(objects: usize, is_poor: bool, harm: impl Fn(&MemoryDisk, &Cpu)) -> (bool, u64) {
         let (network, disks) = (Network::new(Grid::uniform(2, 6), 0), Vec::from_iter((0..12).map(MemoryDisk::new)));
         let flash_copies = FlashCopies::One;
         let config = VaultConfig { s: 2, r: Some(2), design: None, seed: 0, memory_bytes_max: 1 << 20, flash_copies };
@@ -137,8 +163,15 @@ mod tests {
         (0..6).for_each(|node| harm(&disks[node], &boxes[node].2));
         let lookout = Lookout::new(boxes[6].0.clone(), boxes[6].1.clone());
         lookout.update(|findings| findings.poor.extend(is_poor.then_some(SegmentId(0))));
-        lookout.check_packs(&[object]).await;
-        !lookout.findings.borrow().unreadable.is_empty()
+        let (before, alike) = (network.traffic(SegmentId(1)).bytes, |id| Object { id: ObjectId(id), ..object.clone() });
+        lookout.check_likely_losses([object.clone()].into_iter().chain((1..objects as u64).map(alike)).collect()).await;
+        (!lookout.findings.borrow().unreadable.is_empty(), network.traffic(SegmentId(1)).bytes - before)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_window_is_asked_about_only_where_a_disk_is_lost() {
+        assert!(matches!(check(5_000, false, |_, _| {}).await, (false, ..5_000)));
+        assert!(check(5_000, false, |disk, _| disk.wipe()).await.0);
     }
 
     #[tokio::test(start_paused = true)]
