@@ -18,12 +18,20 @@ fn run(definition: &str, header: &str, rows: &[&str], sql: &str) -> Vec<String> 
 
 /// The output's lines. All times are on one day, which `rows` and the result leave out.
 fn run_for(window: Option<OwnWindow>, definition: &str, header: &str, rows: &[&str], sql: &str) -> Vec<String> {
-    let dir = tempfile::tempdir().unwrap();
-    let path = dir.path().join("rows.csv");
     let lines: String = rows.iter().map(|row| format!("{DAY}{row}\n")).collect();
-    std::fs::write(&path, format!("{header}\n{lines}")).unwrap();
+    run_on(window, &[(definition, &format!("{header}\n{lines}"))], sql)
+}
+
+/// Each table comes as its definition and its file.
+fn run_on(window: Option<OwnWindow>, tables: &[(&str, &str)], sql: &str) -> Vec<String> {
+    let dir = tempfile::tempdir().unwrap();
+    let table = |(index, &(definition, text)): (usize, &(&str, &str))| {
+        let path = dir.path().join(format!("{index}.csv"));
+        std::fs::write(&path, text).unwrap();
+        TableFiles { definition: definition.into(), files: vec![path] }
+    };
     let job = Reference {
-        tables: vec![TableFiles { definition: definition.into(), files: vec![path] }],
+        tables: tables.iter().enumerate().map(table).collect(),
         sql: sql.into(),
         now_unix_ms: 0,
         window,
@@ -297,4 +305,130 @@ fn the_example_is_the_benchmarks_job_but_counts_no_empty_reading() {
     let before = load(&rows);
     rows.push("10:15:02,M2,F1,0,,,");
     assert_eq!(load(&rows), before);
+}
+
+#[test]
+fn a_quarters_load_is_the_sum_of_its_meters_means() {
+    let rows = ["10:15:00,M1,F1,0,9,,", "10:15:00,M1,F1,1,1,,", "10:15:01,M1,F1,0,2,,", "10:15:00,M2,F1,0,4,,"];
+    assert_eq!(on_readings(example!("recipes/quarter_load"), &rows), ["feeder_id,kw,readings", "F1,5.5,3"]);
+}
+
+const QUARTERS: &str = "CREATE TABLE \"results.quarters\" \
+    (feeder_id VARCHAR, window_start TIMESTAMP, kw DOUBLE, readings BIGINT, missing_share DOUBLE)";
+const QUARTERS_HEADER: &str = "feeder_id,window_start,kw,readings,missing_share\n";
+const FORECASTS: &str = "(feeder_id VARCHAR, window_start TIMESTAMP, for_time TIMESTAMP, kw DOUBLE, upper_kw DOUBLE)";
+const FORECASTS_HEADER: &str = "feeder_id,window_start,for_time,kw,upper_kw\n";
+
+/// Quarter 0 is the last of Sunday, 3 January 2027.
+fn quarter(n: i64) -> Window {
+    Window { start_unix_s: 1_799_020_800 + 900 * (n - 1) }
+}
+
+/// Homes have an evening peak. A factory works by day, and not at weekends.
+fn mean_kw(is_factory: bool, n: i64) -> f64 {
+    let (hour, weekday) = ((n - 1).rem_euclid(96) as f64 / 4.0, (n - 1).div_euclid(96).rem_euclid(7));
+    match is_factory {
+        true if weekday < 5 && (7.0..17.0).contains(&hour) => 350.0,
+        true => 50.0,
+        false => 100.0 + 120.0 * (-(hour - 19.0).powi(2) / 5.0).exp(),
+    }
+}
+
+/// With noise of up to 5 kW.
+fn load_kw(is_factory: bool, n: i64) -> f64 {
+    mean_kw(is_factory, n) + f64::from(xorcast_model::Digest::of(&n.to_le_bytes()).0[0]) / 25.5 - 5.0
+}
+
+fn quarter_row(feeder: &str, n: i64, kw: f64, readings: u32, share: &str) -> String {
+    format!("{feeder},{},{kw},{readings},{share}\n", quarter(n))
+}
+
+fn history(feeder: &str, quarters: impl Iterator<Item = i64>) -> Vec<String> {
+    quarters.map(|n| quarter_row(feeder, n, load_kw(feeder == "factory", n), 100, "0")).collect()
+}
+
+fn forecast(rows: &[String]) -> Vec<String> {
+    let window = Some(OwnWindow::Between(quarter(0)..quarter(1)));
+    run_on(window, &[(QUARTERS, &format!("{QUARTERS_HEADER}{}", rows.concat()))], example!("recipes/forecast"))
+}
+
+/// A feeder's forecast and bound, for quarters 1 to 96.
+fn ahead(output: &[String], feeder: &str) -> Vec<(Option<f64>, Option<f64>)> {
+    let rows = output.iter().map(|line| Vec::from_iter(line.split(','))).filter(|cells| cells[0] == feeder);
+    let values = Vec::from_iter(rows.map(|cells| (cells[2].parse().ok(), cells[3].parse().ok())));
+    assert_eq!(values.len(), 96, "{feeder}");
+    values
+}
+
+#[test]
+fn a_forecast_finds_tomorrows_load_in_any_order_of_rows_and_short_quarters_do_not_lower_it() {
+    let (weeks, mut rows) = (-14 * 96..=0, Vec::new());
+    rows.extend(history("homes", weeks.clone()));
+    rows.extend(history("factory", weeks.clone()));
+    // It lacks last Monday, and the last three hours.
+    rows.extend(history("gaps", weeks.clone().filter(|n| !(-671..-575).contains(n) && *n < -12)));
+    for (feeder, readings, share) in [("halved", 50, "0.5"), ("halved_unjudged", 50, ""), ("thinned", 92, "0.08")] {
+        rows.extend(history(feeder, -14 * 96..-96));
+        let short = |n| quarter_row(feeder, n, load_kw(false, n) * f64::from(readings) / 100.0, readings, share);
+        rows.extend((-96..-80).map(|n| quarter_row(feeder, n, load_kw(false, n), 100, "0")));
+        rows.extend((-80..=0).map(short));
+    }
+    let output = forecast(&rows);
+    for feeder in ["homes", "factory", "gaps", "halved", "halved_unjudged", "thinned"] {
+        // Two weeks have only one Monday to learn from.
+        let (is_factory, mut missed_kw) = (feeder == "factory", 0.0);
+        for (n, (kw, upper_kw)) in (1..).zip(ahead(&output, feeder)) {
+            let (kw, upper_kw, mean) = (kw.unwrap(), upper_kw.unwrap(), mean_kw(is_factory, n));
+            assert!(upper_kw > mean + 3.0, "{feeder} at {n}: {upper_kw}");
+            missed_kw += (kw - mean).abs() / 96.0;
+        }
+        assert!(missed_kw < if is_factory { 20.0 } else { 2.5 }, "{feeder}: {missed_kw}");
+    }
+    rows.reverse();
+    assert_eq!(forecast(&rows), output);
+}
+
+#[test]
+fn a_young_or_silent_feeder_gets_its_earlier_days_or_nothing_and_no_bound() {
+    let feeders = [("newborn", -23..=0), ("young", -150..=0), ("silent", -1300..=-200)];
+    let output = forecast(&feeders.clone().map(|(feeder, quarters)| history(feeder, quarters)).concat());
+    for (feeder, _) in feeders {
+        for (n, (kw, upper_kw)) in (1..).zip(ahead(&output, feeder)) {
+            assert_eq!((kw.is_some(), upper_kw), (feeder != "newborn" || n > 72, None), "{feeder} at {n}");
+            assert!(kw.is_none_or(|kw| (kw - mean_kw(false, n)).abs() < 5.1), "{feeder} at {n}: {kw:?}");
+        }
+    }
+}
+
+#[test]
+fn an_overload_is_ruled_out_only_with_a_rating_and_every_bound() {
+    // The load now, and the forecast and its bound for quarter 5. The others are 10 and 20, and the rating is 100.
+    let feeders = [
+        ("calm", 10.0, "90,100"),
+        ("export", 10.0, "-95,-85"),
+        ("later", 10.0, "90,101"),
+        ("now", 101.0, ","),
+        ("unbounded", 10.0, "90,"),
+        ("unrated", 10.0, "10,20"),
+    ];
+    let (mut quarters, mut forecasts) = (QUARTERS_HEADER.to_owned(), FORECASTS_HEADER.to_owned());
+    let mut ratings = "feeder_id,rating_kw\n".to_owned();
+    for (feeder, kw, fifth) in feeders {
+        quarters += &quarter_row(feeder, 0, kw, 100, "0");
+        let row = |n| format!("{feeder},{},{},{}\n", quarter(0), quarter(n), if n == 5 { fifth } else { "10,20" });
+        forecasts.extend((1..=96).map(row));
+        ratings.extend((feeder != "unrated").then(|| format!("{feeder},100\n")));
+    }
+    let definition = format!("CREATE TABLE \"results.forecast\" {FORECASTS}");
+    let tables = [(QUARTERS, &*quarters), (&definition, &forecasts), (example!("recipes/ratings_schema"), &ratings)];
+    let expected = [
+        "feeder_id,is_over,first_over,worst_kw,rating_kw",
+        "calm,False,,100.0,100.0",
+        "export,True,2027-01-04T01:00:00Z,105.0,100.0",
+        "later,True,2027-01-04T01:00:00Z,101.0,100.0",
+        "now,True,2027-01-03T23:45:00Z,101.0,100.0",
+        "unbounded,,,90.0,100.0",
+        "unrated,,,20.0,",
+    ];
+    assert_eq!(run_on(None, &tables, example!("recipes/overload")), expected);
 }

@@ -189,3 +189,30 @@ async fn a_group_larger_than_memory_spills_and_is_exact() {
     assert_eq!(lines(&batches), [format!("{} 150000 {:?}", 37_499_i64 * 1_000_003, 74_999.5 * 1_000_003.0)]);
     assert!(scratch.spilled_bytes() > 1_000_000);
 }
+
+#[tokio::test]
+async fn a_ridge_finds_a_plane_and_shrinks_by_its_penalty() {
+    let rows = floats(&[-1.0, -1.0, 1.0, 1.0]);
+    let fit = |weights: &str, intercept: f64, error: f64| {
+        format!("{{weights: [{weights}], intercept: {intercept:?}, error: {error:?}}}")
+    };
+    // Such an offset cancels all digits of sums that are rounded.
+    assert_eq!(one_row(&rows, "regr_ridge(2 * x, [x + 1e12], 0)").await, fit("2.0", -2e12, 0.0));
+    assert_eq!(one_row(&rows, "regr_ridge(4 * x + 1, [7, x], 3)").await, fit("0.0, 1.0", 1.0, 3.0));
+    assert_eq!(one_row(&rows, "regr_ridge(x, [x, 2 * x], 0)").await, fit("1.0, 0.0", 0.0, 0.0));
+    assert_eq!(one_row(&rows, "regr_ridge(x, [nullif(x, 1)], 0)").await, fit("0.0", -1.0, 0.0));
+    assert_eq!(one_row(&rows, "regr_ridge(x, [x / 0], 0)").await, fit("NaN", f64::NAN, f64::NAN));
+    assert_eq!(one_row(&rows, "regr_ridge(x, [x], 0) FILTER (WHERE x > 1) IS NULL").await, "true");
+    let many = format!("x, [{}], 0", ["x"; 33].join(", "));
+    for (args, reason) in [("x, [x], -1", "0 or more"), ("x, [x], x + 1", "the same penalty"), (&many, "32 inputs")] {
+        assert!(one_row(&rows, &format!("regr_ridge({args})")).await.contains(reason), "{args}");
+    }
+}
+
+#[tokio::test]
+async fn a_ridge_has_the_same_bits_however_its_rows_are_split() {
+    let rows = random_rows(1, 2000);
+    assert!(one_row(&rows, "regr_ridge(x, [i, g, x * id], 0.01)").await.starts_with("{weights"));
+    let gap = "abs(regr_ridge(x, [i], 0)['intercept'] / regr_intercept(x, i) - 1) < 1e-9";
+    assert_eq!(one_row(&rows, gap).await, "true");
+}

@@ -7,7 +7,7 @@ use super::tests::unproved_on;
 
 const READINGS: &str = "schema.sql";
 /// The query, its table, the lengths of windows to try, and whether it needs `--lookback`.
-const EXAMPLES: [(&str, &str, &[i64], bool); 13] = [
+const EXAMPLES: [(&str, &str, &[i64], bool); 16] = [
     ("feeder_load.sql", READINGS, &[60, 900], false),
     ("feeder_totals.sql", READINGS, &[60, 900], false),
     ("stream/peaks.sql", "stream/readings.sql", &[60, 900], false),
@@ -17,11 +17,16 @@ const EXAMPLES: [(&str, &str, &[i64], bool); 13] = [
     ("recipes/deduplicate_moved.sql", READINGS, &[60, 900], false),
     ("recipes/hourly.sql", READINGS, &[3600], false),
     ("recipes/hourly_beside_last_week.sql", READINGS, &[3600], true),
+    ("recipes/quarter_load.sql", READINGS, &[900], false),
+    ("recipes/forecast.sql", READINGS, &[900], true),
+    ("recipes/overload.sql", READINGS, &[900], true),
     ("recipes/energy.sql", READINGS, &[900], true),
     ("recipes/coincident_peak.sql", READINGS, &[900], true),
     ("recipes/voltage_excursions.sql", READINGS, &[900], true),
     ("recipes/register_energy.sql", "recipes/registers_schema.sql", &[900], true),
 ];
+/// It is asked by hand, and no schedule can run it.
+const BACKTEST: &str = "recipes/backtest.sql";
 
 fn examples() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples")
@@ -41,14 +46,21 @@ fn queries_under(path: PathBuf) -> Vec<PathBuf> {
 
 #[test]
 fn each_example_needs_a_lookback_only_if_it_follows_time_and_none_needs_a_lookahead() {
-    let listed = BTreeSet::from_iter(EXAMPLES.map(|it| examples().join(it.0)));
+    let listed = BTreeSet::from_iter(EXAMPLES.iter().map(|it| it.0).chain([BACKTEST]).map(|it| examples().join(it)));
     assert_eq!(BTreeSet::from_iter(queries_under(examples())), listed);
     let (load, hourly) = (text("feeder_load.sql"), text("recipes/hourly.sql"));
+    let [quarters, forecast, ratings] =
+        ["quarter_load", "forecast", "ratings_schema"].map(|it| text(format!("recipes/{it}.sql")));
     for (name, table, lengths_s, needs_lookback) in EXAMPLES {
-        let feeders = [("results.load", &*load, 900, false), ("results.hourly", &*hourly, 3600, false)];
+        let feeders = [
+            ("results.load", &*load, 900, false),
+            ("results.hourly", &*hourly, 3600, false),
+            ("results.quarters", &*quarters, 900, false),
+            ("results.forecast", &*forecast, 900, true),
+        ];
         for &window_s in lengths_s {
             let feeders = feeders.into_iter().filter(|_| table == READINGS);
-            let found = unproved_on(&[&text(table)], feeders, &text(name), window_s);
+            let found = unproved_on(&[&text(table), &ratings], feeders, &text(name), window_s);
             assert_eq!(found.is_some(), needs_lookback, "{name}: {found:?}");
             assert_eq!(found.and_then(|it| it.reason_ahead), None, "{name}");
         }
@@ -61,5 +73,6 @@ fn the_guides_files_need_no_word() {
     let files = guide.split("<<'SQL'\n").skip(1).map(|rest| rest.split_once("\nSQL\n").unwrap().0);
     let (tables, queries): (Vec<_>, Vec<_>) = files.partition(|it| it.starts_with("CREATE TABLE"));
     assert!(!queries.is_empty());
-    queries.iter().for_each(|sql| assert_eq!(unproved_on(&tables, [], sql, 60), None, "{sql}"));
+    let feeders = [("results.peaks", queries[0], 60, false)];
+    queries.iter().for_each(|sql| assert_eq!(unproved_on(&tables, feeders, sql, 60), None, "{sql}"));
 }

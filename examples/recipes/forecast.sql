@@ -1,0 +1,56 @@
+-- Each feeder's load in each of the next 96 quarter hours, and a bound that about one load in 100 exceeds.
+-- It reads the schedule `quarters` (quarter_load.sql). Schedule it as `forecast`, with --lookback 2419200.
+-- Each run fits a ridge regression for each feeder and each band of lead times. Times count in quarter hours, as n.
+WITH judged AS (
+  SELECT feeder_id, epoch(window_start)::BIGINT // 900 AS n, kw::DOUBLE AS kw,
+         coalesce(missing_share, greatest(0, 1 - readings / nullif(median(readings) OVER (PARTITION BY feeder_id), 0))) AS lack,
+         CASE WHEN window_start = max(window_start) OVER (PARTITION BY feeder_id) THEN 96 ELSE 0 END AS last_step
+  FROM results.quarters),
+-- Each feeder's last row also gives the quarters to come, which have no kw.
+stepped AS (SELECT feeder_id, n, kw, lack, unnest(generate_series(0, last_step)) AS step FROM judged),
+-- A quarter that lacks readings would pass for a light load. It is scaled up, or else it is a gap.
+quarters AS (
+  SELECT feeder_id, CASE WHEN step = 0 THEN n ELSE epoch(window_start())::BIGINT // 900 + step END AS n,
+         CASE WHEN step = 0 THEN kw / (1 - lack) END AS kw
+  FROM stepped WHERE step > 0 OR (lack <= 0.1 AND kw IS NOT NULL)),
+seen AS (
+  SELECT feeder_id, n, kw,
+         lag(kw) OVER same_time AS yesterday,
+         lag(kw, 2) OVER same_time AS day_before,
+         -- Weekends, which are days 2 and 3 of each week since 1970, are apart from working days.
+         avg(kw) OVER (PARTITION BY feeder_id, n % 96, n // 96 % 7 IN (2, 3) ORDER BY n ROWS BETWEEN 5 PRECEDING AND 1 PRECEDING) AS usual,
+         avg(kw) OVER (PARTITION BY feeder_id ORDER BY n RANGE 1 PRECEDING) AS half_hour,
+         avg(kw) OVER (PARTITION BY feeder_id ORDER BY n RANGE 3 PRECEDING) AS one_hour,
+         avg(kw) OVER (PARTITION BY feeder_id ORDER BY n RANGE 15 PRECEDING) AS four_hours,
+         avg(kw) OVER (PARTITION BY feeder_id ORDER BY n RANGE 95 PRECEDING) AS one_day,
+         max(n) FILTER (WHERE kw IS NOT NULL) OVER (PARTITION BY feeder_id) AS newest,
+         n % 96 * pi() / 48 AS angle
+  FROM quarters
+  WINDOW same_time AS (PARTITION BY feeder_id, n % 96 ORDER BY n)),
+bands (shortest, longest) AS (VALUES (1, 1), (2, 2), (3, 5), (6, 11), (12, 23), (24, 47), (48, 83), (84, 96)),
+-- A past quarter is an example for every band, from some lead time in it. A future one is forecast from the newest load.
+targets AS (
+  SELECT seen.*, shortest AS band,
+         CASE WHEN kw IS NULL THEN newest ELSE n - shortest - n * 37 % 101 % (longest - shortest + 1) END AS origin
+  FROM seen, bands
+  WHERE kw IS NOT NULL OR least(coalesce(n - newest, 96), 96) BETWEEN shortest AND longest),
+cases AS (
+  SELECT t.feeder_id, t.n, t.band, t.kw, t.usual, t.yesterday, t.n - t.origin <= 192 AS is_recent,
+         [t.yesterday, coalesce(t.day_before, t.yesterday), coalesce(t.usual, t.yesterday),
+          o.kw, 2 * o.half_hour - o.kw, o.one_hour, o.four_hours, o.one_day, o.yesterday, coalesce(o.usual, o.yesterday),
+          sin(t.angle), cos(t.angle), sin(2 * t.angle), cos(2 * t.angle), sin(3 * t.angle), cos(3 * t.angle)] AS inputs
+  FROM targets t LEFT JOIN seen o ON o.feeder_id = t.feeder_id AND o.n = t.origin),
+fits AS (
+  SELECT *, regr_ridge(kw, inputs, 0.002) OVER own AS fit, count(kw + inputs[1] + inputs[9]) OVER own AS examples
+  FROM cases WINDOW own AS (PARTITION BY feeder_id, band)),
+-- With less than two days of examples, a fit would know too little of its own error.
+fitted AS (
+  SELECT feeder_id, n, usual, yesterday, fit.error AS error,
+         CASE WHEN is_recent AND examples >= 192 THEN fit.intercept + inner_product(fit.weights, inputs) END AS kw
+  FROM fits WHERE kw IS NULL)
+-- Without a fit, the load of earlier days stands in. That has no bound, and nor has a kind of day that was never seen.
+SELECT feeder_id, TIMESTAMP '1970-01-01' + n * INTERVAL '15 minutes' AS for_time,
+       round(coalesce(kw, usual, yesterday), 3) AS kw,
+       round(CASE WHEN usual IS NOT NULL THEN kw + 3 * error END, 3) AS upper_kw
+FROM fitted
+ORDER BY 1, 2

@@ -1,0 +1,1 @@
+CREATE TABLE ratings (feeder_id VARCHAR NOT NULL, rating_kw DOUBLE NOT NULL) WITH (lookup = true);
