@@ -2,11 +2,14 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { textOf } from "./page.js";
+import { fileURLToPath } from "node:url";
+import { eventually, textOf } from "./page.js";
 import { readings, windowBack } from "./readings.js";
 import { close, deliver, open, write, xorcast } from "./site.js";
 
 after(() => close());
+
+const example = (/** @type {string} */ name) => fileURLToPath(new URL(`../../examples/${name}.sql`, import.meta.url));
 
 test("warnings come first, as text, and go with the token", async (t) => {
   const window = windowBack(1);
@@ -27,4 +30,32 @@ test("warnings come first, as text, and go with the token", async (t) => {
 
   await page.getByRole("button", { name: "Sign out" }).click();
   assert.equal(await textOf(page, "#firing"), "");
+});
+
+test("the shipped recipes warn of tomorrow's peak, and the warning leads to the load, the forecast and the rating", async (t) => {
+  // The load is low now, and was highest 12 hours ago.
+  const backs = Array.from({ length: 7 * 96 }, (_, index) => index + 1);
+  const rows = backs.flatMap((back) => {
+    const kw = 100 - 50 * Math.cos((back * Math.PI) / 48) + ((back * back) % 7);
+    return [`${windowBack(back)},M1,Mill,0,${kw.toFixed(3)},0,230`, `${windowBack(back)},M2,quiet,0,${(kw / 2).toFixed(3)},0,230`];
+  });
+  write("history.csv", ["ts,meter_id,feeder_id,rev,kw,kvar,volts", ...rows, ""].join("\n"));
+  write("ratings.csv", "feeder_id,rating_kw\nMill,140\nquiet,140\n");
+  const last = rows[0]?.split(",")[0];
+  xorcast("schedule remove --name hot");
+  for (const name of ["schema", "recipes/ratings_schema"]) xorcast("table create --schema", example(name));
+  xorcast("load --table readings history.csv");
+  xorcast("ingest --node n000 --table ratings ratings.csv");
+  xorcast(`schedule set --name quarters --key feeder_id --count readings --from ${rows.at(-1)?.split(",")[0]} --sql`, example("recipes/quarter_load"));
+  await eventually(async () => assert.match(xorcast("sql --provisional", "SELECT count(*) FROM results.quarters"), /^1344$/m));
+  xorcast(`schedule set --name forecast --lookback 2419200 --from ${last} --sql`, example("recipes/forecast"));
+  xorcast(`schedule set --name overload --alert feeder_id --when is_over --lookback 0 --stale-after 9000 --from ${last} --sql`, example("recipes/overload"));
+
+  const page = await open(t);
+  await page.getByRole("heading", { name: "1 warning" }).waitFor();
+  await page.locator("#firing").getByRole("link", { name: "Mill" }).click();
+  await page.getByRole("heading", { name: "Mill: load, forecast and rating" }).waitFor();
+  assert.match(await textOf(page, ".legend"), /Upper bound\s*Rating 140/);
+  const [load, forecast, bound, rating] = await Promise.all(["line", "forecast", "bound", "rating"].map((kind) => page.locator(`#plot .${kind}`).boundingBox()));
+  assert.ok(load && forecast && bound && rating && load.x < forecast.x && bound.y < forecast.y && forecast.y < rating.y);
 });

@@ -1,5 +1,6 @@
 // Draws one feeder's values against time. The labels are text beside the drawing, so they keep their size at any width.
 
+/** @import {Outlook, Value} from "./outlook.js" */
 import { toNumber } from "./csv.js";
 import { el, shape } from "./dom.js";
 import { percent } from "./format.js";
@@ -13,7 +14,7 @@ const MARKED_POINTS_MAX = 200;
 /** @type {(point: Point) => boolean} */
 export const mayBeShort = ({ isProvisional, isOutdated, share }) => isProvisional || isOutdated || Boolean(share);
 
-/** @type {(point: Point) => boolean} */
+/** @type {(value: {cell: string}) => boolean} */
 const isFinite = ({ cell }) => cell !== "" && Number.isFinite(toNumber(cell));
 
 /** @type {(unixMs: number, span: Span) => string} */
@@ -52,21 +53,28 @@ const path = (kind, steps) => shape("path", { class: kind, d: steps.join("") });
  * @param {Point[]} points
  * @param {Span} span
  * @param {Point | undefined} chosen
+ * @param {Outlook | null} outlook
  */
-export function chart(points, span, chosen) {
+export function chart(points, span, chosen, outlook) {
   const drawn = points.filter(isFinite);
-  const ticks = scaleOf(drawn.map(({ cell }) => toNumber(cell)));
+  const [forecast = [], bound = []] = [outlook?.forecast.filter(isFinite), outlook?.bound.filter(isFinite)];
+  const ratings = [{ cell: outlook?.rating ?? "" }].filter(isFinite);
+  const ticks = scaleOf([...drawn, ...forecast, ...bound, ...ratings].map(({ cell }) => toNumber(cell)));
   const [top = 1, bottom = 0] = [ticks[0], ticks.at(-1)];
   const down = (/** @type {number} */ value) => (100 * (top - value)) / (top - bottom);
-  const place = (/** @type {Point} */ it) => `${across(it.unixMs, span).toFixed(3)} ${down(toNumber(it.cell)).toFixed(2)}`;
-  const follows = (/** @type {number} */ index) => (drawn[index]?.unixMs ?? NaN) - (drawn[index - 1]?.unixMs ?? NaN) <= span.windowMs;
+  const place = (/** @type {Value} */ it) => `${across(it.unixMs, span).toFixed(3)} ${down(toNumber(it.cell)).toFixed(2)}`;
+  const line = (/** @type {Value[]} */ some) =>
+    some.map((it, index) => (it.unixMs - (some[index - 1]?.unixMs ?? NaN) <= span.windowMs ? `L${place(it)}` : `M${place(it)}h0`));
   const dots = (/** @type {Point[]} */ some) => some.map((it) => `M${place(it)}h0`);
   const drawing = shape(
     "svg",
     { viewBox: "0 0 100 100", preserveAspectRatio: "none", "aria-hidden": "true" },
     path("rule", ticks.map((tick) => `M0 ${down(tick)}H100`)),
     path("rule chosen", chosen ? [`M${across(chosen.unixMs, span)} 0V100`] : []),
-    path("line", drawn.map((it, index) => (follows(index) ? `L${place(it)}` : `M${place(it)}h0`))),
+    path("rating", ratings.map(({ cell }) => `M0 ${down(toNumber(cell))}H100`)),
+    path("bound", line(bound)),
+    path("forecast", line(forecast)),
+    path("line", line(drawn)),
     path("dots", dots(drawn.length > MARKED_POINTS_MAX ? [] : drawn)),
     path("dots short", dots(drawn.filter(mayBeShort))),
   );

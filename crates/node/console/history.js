@@ -1,12 +1,14 @@
 // Loads one feeder's history, up to the result on show, and lets the reader choose its length and read its values.
 
 /** @import {Point, Span} from "./chart.js" */
+/** @import {Outlook} from "./outlook.js" */
 import * as api from "./api.js";
 import { chart, inWords, mayBeShort, timeIn } from "./chart.js";
 import { compareNumbers, parseCsv } from "./csv.js";
-import { alarm, draw, find, note } from "./dom.js";
+import { alarm, draw, el, find, note } from "./dom.js";
 import { standingsOf } from "./feed.js";
 import { count, counted, legible } from "./format.js";
+import { LOAD_COLUMN, outlookOf } from "./outlook.js";
 
 /**
  * @typedef {object} Wish
@@ -15,9 +17,11 @@ import { count, counted, legible } from "./format.js";
  * @property {string} keyColumn
  * @property {string} key
  * @property {string} column
+ * @property {string | undefined} rating The key's, if the result on show has ratings.
+ * @property {string} jobId Of such a result, as its revision may have another forecast.
  * @property {boolean} isReplaced The run on show is not its window's result.
  */
-/** @typedef {{wish: Wish, span: Span, points: Point[] | null, cursor: string | null, failure: string, isLoading: boolean}} History */
+/** @typedef {{wish: Wish, span: Span, points: Point[] | null, outlook: Outlook | null, cursor: string | null, failure: string, isLoading: boolean}} History */
 
 const USUAL_WINDOWS = 96;
 /** Each key of a search that is being typed would otherwise be a query. */
@@ -53,8 +57,8 @@ export function showHistory(wish) {
     return;
   }
   // The same feeder's line stays while its next window is fetched.
-  const points = wish && shown && subjectOf(wish) === subjectOf(shown.wish) ? shown.points : null;
-  shown = wish && span && { wish, span, points, cursor: null, failure: "", isLoading: true };
+  const { points = null, outlook = null } = wish && shown && subjectOf(wish) === subjectOf(shown.wish) ? shown : {};
+  shown = wish && span && { wish, span, points, outlook, cursor: null, failure: "", isLoading: true };
   if (shown) void load(shown);
   redraw();
 }
@@ -66,14 +70,20 @@ async function load(history) {
   if (history !== shown) return;
   const before = history.cursor;
   try {
-    const { cursor, faults } = await standingsOf(history.wish.schedule.name);
+    const { wish } = history;
+    if (before === null && wish.rating !== undefined) history.outlook = await outlookOf(wish, wish.rating);
+    const { cursor, faults } = await standingsOf(sourceOf(history).schedule);
     if (cursor !== before) Object.assign(history, { points: await fetchPoints(history, faults), cursor, failure: "" });
   } catch (error) {
-    Object.assign(history, { points: null, cursor: null, failure: /** @type {Error} */ (error).message });
+    Object.assign(history, { points: null, outlook: null, cursor: null, failure: /** @type {Error} */ (error).message });
   }
   history.isLoading = false;
   if (history === shown && (history.failure || history.cursor !== before)) redraw();
 }
+
+/** @type {(history: History) => {schedule: string, column: string}} */
+const sourceOf = ({ wish, outlook }) =>
+  outlook ? { schedule: outlook.loadSchedule, column: LOAD_COLUMN } : { schedule: wish.schedule.name, column: wish.column };
 
 /**
  * A wrong result has no value.
@@ -81,9 +91,10 @@ async function load(history) {
  * @param {Map<number, string>} faults
  * @returns {Promise<Point[]>}
  */
-async function fetchPoints({ wish, span }, faults) {
+async function fetchPoints(history, faults) {
+  const { wish, span } = history;
   const [from, to] = [timeIn(span.fromUnixMs, span), timeIn(span.toUnixMs + span.windowMs, span)];
-  const [, ...rows] = parseCsv(await api.history({ schedule: wish.schedule.name, key_column: wish.keyColumn, key: wish.key, column: wish.column, from, to }));
+  const [, ...rows] = parseCsv(await api.history({ ...sourceOf(history), key_column: wish.keyColumn, key: wish.key, from, to }));
   return rows.map(([start = "", cell = "", provisional, share]) => {
     const unixMs = Date.parse(start);
     const [isWrong, isOutdated] = [faults.get(unixMs) === "void", faults.get(unixMs) === "outdated"];
@@ -98,14 +109,37 @@ const pointsOf = ({ points, span }) => points?.filter(({ unixMs }) => span.fromU
 /** @type {(history: History) => Span} It starts no earlier than the feeder does. */
 const drawnSpan = (history) => ({ ...history.span, fromUnixMs: pointsOf(history)[0]?.unixMs ?? history.span.fromUnixMs });
 
+/** @type {(history: History) => Span} It goes on to the forecast's end. */
+const plottedSpan = (history) => ({ ...drawnSpan(history), toUnixMs: Math.max(history.span.toUnixMs, history.outlook?.forecast.at(-1)?.unixMs ?? 0) });
+
+/** @type {(history: History) => string} */
+const titleOf = ({ wish, outlook }) => `${legible(wish.key)}: ${outlook ? "load, forecast and rating" : `highest ${wish.column} of each window`}`;
+
+/** @param {{cell: string}[]} values */
+function lacking(values) {
+  const empty = values.filter(({ cell }) => !cell).length;
+  return empty === values.length ? " (none)" : empty ? ` (none for ${counted(empty, "window")})` : "";
+}
+
+/** @param {Outlook} outlook */
+function legend({ forecast, bound, rating, isProvisional }) {
+  const labels = {
+    line: "Load",
+    forecast: `${isProvisional ? "Provisional forecast" : "Forecast"}${lacking(forecast)}`,
+    bound: `Upper bound${lacking(bound)}`,
+    rating: `Rating ${rating || "(none)"}`,
+  };
+  return el("p", { class: "legend" }, ...Object.entries(labels).map(([kind, label]) => el("span", { class: kind }, label)));
+}
+
 function redraw() {
   find("#history").hidden = !shown;
   const points = shown ? pointsOf(shown) : [];
   plot.hidden = !points.length;
   chosen = points.find((it) => it.unixMs === chosen?.unixMs);
-  draw(plot, shown && points.length ? chart(points, drawnSpan(shown), chosen) : []);
-  draw(find("#history-title"), shown ? [`${legible(shown.wish.key)}: highest ${shown.wish.column} of each window`] : []);
-  draw(find("#history-text"), shown ? [caption(shown, points)] : []);
+  draw(plot, shown && points.length ? chart(points, plottedSpan(shown), chosen, shown.outlook) : []);
+  draw(find("#history-title"), shown ? [titleOf(shown)] : []);
+  draw(find("#history-text"), shown ? [shown.outlook ? legend(shown.outlook) : "", caption(shown, points)] : []);
 }
 
 /**
@@ -134,7 +168,7 @@ length.addEventListener("change", () => showHistory(shown?.wish ?? null));
 function chooseNearest({ clientX }) {
   const frame = plot.querySelector("svg")?.getBoundingClientRect();
   if (!shown || !frame) return;
-  const { fromUnixMs, toUnixMs } = drawnSpan(shown);
+  const { fromUnixMs, toUnixMs } = plottedSpan(shown);
   const at = fromUnixMs + ((clientX - frame.left) / frame.width) * (toUnixMs - fromUnixMs);
   const nearest = pointsOf(shown).reduce((best, it) => (Math.abs(it.unixMs - at) < Math.abs(best.unixMs - at) ? it : best));
   if (nearest === chosen) return;

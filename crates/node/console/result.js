@@ -9,6 +9,7 @@ import { alarm, draw, el, find, note, table } from "./dom.js";
 import { feedersOf, feederTable, sheetOf, summary } from "./feeders.js";
 import { count, legible, size } from "./format.js";
 import { showHistory } from "./history.js";
+import { RATING_COLUMN } from "./outlook.js";
 import { shownRun, stateOf } from "./state.js";
 import { baselineOf, earlierResults } from "./subject.js";
 
@@ -232,10 +233,12 @@ function matching(items, nameOf) {
  * @param {string} keyColumn
  * @param {string | undefined} key
  */
-function chartFeeder({ job, subject }, keyColumn, key) {
+function chartFeeder({ job, subject, sheet }, keyColumn, key) {
   const [schedule, window] = [subject?.schedule, job.windows.at(-1)];
   if (!subject || !schedule || !window || key === undefined) return showHistory(null);
-  showHistory({ schedule, window, keyColumn, key, column: measure.value, isReplaced: ![null, job.job_id].includes(subject.resultId) });
+  const rating = sheet?.rows.find((row) => row[sheet.key] === key)?.[sheet.header.indexOf(RATING_COLUMN)];
+  const isReplaced = ![null, job.job_id].includes(subject.resultId);
+  showHistory({ schedule, window, keyColumn, key, column: measure.value, rating, jobId: rating === undefined ? "" : job.job_id, isReplaced });
 }
 
 /**
@@ -281,6 +284,14 @@ async function download() {
   }
 }
 
+/** A warning's link names its key. */
+function findKeyOfAddress() {
+  const key = new URLSearchParams(location.hash.slice(1)).get("key");
+  if (key !== null) [search.value, pressed] = [key, undefined];
+}
+
+findKeyOfAddress();
+window.addEventListener("hashchange", findKeyOfAddress);
 search.addEventListener("input", () => {
   pressed = undefined;
   goTo(0);

@@ -32,7 +32,7 @@ function describe({ firing, alerts, receivers, island }) {
   const keyed = firing.filter(({ key }) => key !== null);
   const shown = keyed.slice(0, ROWS_MAX);
   const rows = shown.map(({ schedule, key, since, figures, unknown }) => [
-    el("b", { class: "bad" }, key ?? ""),
+    el("b", { class: "bad" }, link({ schedule, key: key ?? "" }, key ?? "")),
     link({ schedule }, schedule),
     since,
     Object.entries(figures).map(([name, cell]) => `${name} = ${cell}`).join(", "),

@@ -9,7 +9,7 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; c
     base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 22] = [
+const FILES: [(&str, &str, &str); 23] = [
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     ("/console/console.css", "text/css; charset=utf-8", include_str!("../../console/console.css")),
     ("/console/advice.js", SCRIPT, include_str!("../../console/advice.js")),
@@ -25,6 +25,7 @@ const FILES: [(&str, &str, &str); 22] = [
     ("/console/jobs.js", SCRIPT, include_str!("../../console/jobs.js")),
     ("/console/live.js", SCRIPT, include_str!("../../console/live.js")),
     ("/console/main.js", SCRIPT, include_str!("../../console/main.js")),
+    ("/console/outlook.js", SCRIPT, include_str!("../../console/outlook.js")),
     ("/console/overview.js", SCRIPT, include_str!("../../console/overview.js")),
     ("/console/result.js", SCRIPT, include_str!("../../console/result.js")),
     ("/console/runs.js", SCRIPT, include_str!("../../console/runs.js")),
