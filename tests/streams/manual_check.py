@@ -48,6 +48,8 @@ class Manual(unittest.TestCase):
         self.assertIn(island, page)
         for shown in [provisional, final, island, answers, "<title>xorcast"]:
             self.assertIn(shown, printed)
+        # From the island, and then from the grid.
+        self.assertEqual(printed.count("FIRING overload F2 "), 2)
         self.assertRegex(printed, r"time,metric,peak_kw\n(.+),F1,2.5\n\1,F2,6.5\n")
 
 

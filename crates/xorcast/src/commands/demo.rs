@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::{try_join, try_join_all};
+use itertools::Itertools;
+use serde::de::DeserializeOwned;
 use xorcast_model::Shuffle;
 use xorcast_model::engine::OutputFormat;
 use xorcast_net::Airtime;
 use xorcast_node::api::{
-    CreateTable, DropTable, Job, JobState, LiveQuery, Phase, RemoveSchedule, ResultQuery, Schedule, SendReceipt,
-    SetSchedule, Status, Table,
+    AlertOptions, CreateTable, DropTable, Job, JobState, LiveQuery, LiveSchedule, Phase, RemoveSchedule, ResultQuery,
+    Schedule, SendReceipt, SetSchedule, Status, Table, Warnings,
 };
 
 use crate::client::Client;
@@ -25,7 +27,13 @@ use crate::task::{REFERENCE_MEMORY_MIB, Task, TaskArgs, WINDOW};
 
 const PHASE_POLL: Duration = Duration::from_millis(5);
 const LINES_SHOWN: usize = 3;
+const ISLAND_POLL: Duration = Duration::from_millis(100);
 const SCHEDULE: &str = "load";
+const ALERT: &str = "overload";
+const KEY: &str = "feeder_id";
+const PEAK: &str = "feeder_peak_kw";
+/// Of the highest load on the segment that is cut off.
+const RATING_SHARE: f64 = 0.95;
 /// The schedule's window stays open for so many times what the first ingest took, and so many seconds more.
 const OPEN_INGESTS: f64 = 2.0;
 const OPEN_S_MIN: f64 = 4.0;
@@ -133,6 +141,13 @@ pub async fn demo(Args { rows, grid }: Args) -> Result<()> {
     print(lines.join("\n"))
 }
 
+fn highest_peak(result: &[u8]) -> Result<f64> {
+    let mut reader = csv::Reader::from_reader(result);
+    let column = reader.headers()?.iter().position(|it| it == PEAK).context("the result has no peaks")?;
+    let peaks = reader.records().filter_map(|row| row.ok()?.get(column)?.parse().ok());
+    Ok(peaks.fold(0.0, f64::max))
+}
+
 impl Stage<'_> {
     async fn run(&mut self, label: &str, shuffle: Shuffle, kills: bool) -> Result<Outcome> {
         let before = self.cluster.total_airtime().await?;
@@ -197,7 +212,8 @@ impl Stage<'_> {
         self.check(job, Outcome { label: "standing job, from the close".into(), seconds, airtime }).await
     }
 
-    /// Cuts off the segment with the fewest voters, and waits until its live result is that of its own files.
+    /// Cuts off the segment with the fewest voters, and waits until its live result is that of its own files, and
+    /// until it warns of an overload by itself.
     async fn run_island(&mut self) -> Result<String> {
         let Status { boxes, .. } = self.client.get("/v1/status", &()).await?;
         let voters = |segment| boxes.iter().filter(|it| it.segment == segment && it.is_voter).count();
@@ -209,6 +225,10 @@ impl Stage<'_> {
         let (own, path) = (Task { tables, sql, window: None, ..*self.task }, self.output.with_file_name("island.csv"));
         own.reference(&path, REFERENCE_MEMORY_MIB).await?;
         let (expected, segment) = (std::fs::read(path)?, [asked.segment.to_string()]);
+        let rating_kw = (RATING_SHARE * highest_peak(&expected)?).floor();
+        self.set_alert(rating_kw).await?;
+        let is_briefed = |all: &Vec<LiveSchedule>| all.iter().any(|it| it.name == ALERT);
+        self.ask_until("/v1/live/schedules", &asked.name, is_briefed).await?;
 
         let step = Step::begin(format_args!("Cutting segment {} off, and asking it for live figures", asked.segment));
         self.cluster.fault(Fault::Isolate, &segment).await?;
@@ -222,13 +242,44 @@ impl Stage<'_> {
             query.after = headers.get("xorcast-live-id").and_then(|id| id.to_str().ok()).map(str::to_owned);
         }
         let seconds = step.end();
+        let step = Step::begin("Waiting for its warning");
+        let warns = |it: &Warnings| it.island && it.firing.iter().any(|it| it.key.is_some());
+        let Warnings { firing, .. } = step.during(self.ask_until("/v1/warnings", &asked.name, warns)).await?;
+        step.end();
         self.cluster.fault(Fault::Rejoin, &segment).await?;
         self.cluster.wait_until_ready().await?;
+        self.client.post::<()>("/v1/schedule/remove", &RemoveSchedule { name: ALERT.into() }).await?;
         Ok(format!(
-            "Segment {} was then cut off. After {seconds:.1} s it gave a live result by itself, exact for its own {} files.",
+            "Segment {} was then cut off. After {seconds:.1} s it gave a live result by itself, exact for its own {} files.\n\
+             It also warned that a load was over the rating of {rating_kw} kW, on {}.",
             asked.segment,
-            own.files().count()
+            own.files().count(),
+            firing.into_iter().filter_map(|it| it.key).take(LINES_SHOWN).join(", ")
         ))
+    }
+
+    async fn set_alert(&self, rating_kw: f64) -> Result<Schedule> {
+        let sql = format!(
+            "SELECT {KEY}, max({PEAK}) > {rating_kw} AS is_over, max({PEAK}) AS peak_kw, sum(readings) AS readings \
+             FROM results.{SCHEDULE} GROUP BY 1"
+        );
+        let (key_column, when_column) = (Some(KEY.to_owned()), Some("is_over".into()));
+        let alert = Some(AlertOptions { key_column: key_column.clone(), when_column, ..Default::default() });
+        let (name, from, count_column) = (ALERT.into(), Some(WINDOW.to_string()), Some("readings".into()));
+        let schedule = SetSchedule { name, sql, from, key_column, count_column, alert, ..Default::default() };
+        Ok(self.client.post("/v1/schedules", &schedule).await?)
+    }
+
+    async fn ask_until<T: DeserializeOwned>(&self, path: &str, node: &str, will_do: impl Fn(&T) -> bool) -> Result<T> {
+        let ask = async {
+            loop {
+                match self.client.get_in_reach(path, Some(node)).await {
+                    Ok(answer) if will_do(&answer) => return answer,
+                    _ => tokio::time::sleep(ISLAND_POLL).await,
+                }
+            }
+        };
+        tokio::time::timeout(ISLAND_WAIT_MAX, ask).await.with_context(|| format!("{node} lacks the alert in {path}"))
     }
 
     async fn check(&self, job: Job, outcome: Outcome) -> Result<Outcome> {

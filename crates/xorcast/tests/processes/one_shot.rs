@@ -102,6 +102,7 @@ fn the_demo_checks_its_results() {
     assert!(summary.contains("n009 killed") && summary.contains("byte-identical"), "{summary}");
     assert!(summary.contains("standing job, from the close"), "{summary}");
     assert!(summary.contains("a live result by itself"), "{summary}");
+    assert!(summary.contains(" kW, on F"), "{summary}");
     assert!(site.processes().is_empty());
 }
 
