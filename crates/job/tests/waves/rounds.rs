@@ -339,7 +339,7 @@ async fn a_new_coordinator_builds_on_the_rounds_of_one_that_is_lost() {
         cluster.kill(0);
         sleep(Duration::from_secs(pause_s)).await;
         let (stats, round_bytes) = (cluster.check(successor, "group", spec).await, 16 * ROWS_PER_FILE as u64 * 12);
-        assert!(counted(&stats, "reused") >= 3 * round_bytes, "{stats:#?}");
+        assert_eq!(counted(&stats, "reused"), 4 * round_bytes, "three rounds' layers and the lost job's: {stats:#?}");
         assert!(
             counted(&stats, "rebuilt") < round_bytes / 2,
             "only the lost box's rows, for {successor} after {pause_s} s: {stats:#?}"
@@ -690,6 +690,19 @@ async fn a_late_round_takes_no_more_calls_between_segments_than_a_prompt_one() {
     open.round().await;
     assert_eq!(calls.lock().iter().filter(|it| [30, 31, 54].contains(it)).count(), 5 * 4);
     open.job().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_layer_that_is_too_sparse_for_xor_is_taken_from_what_was_overheard() {
+    for (rows_per_file, has_wave) in [(300, false), (400, true)] {
+        let mut open = Open { rows_per_file, ..Open::start(SETUP, "group").await };
+        open.round().await;
+        let first = counted(&open.job().await, "rounds_sent");
+        open.deliver(0..16, 800).await;
+        open.round().await;
+        let stats = open.job().await;
+        assert_eq!(counted(&stats, "rounds_sent") > first, has_wave, "{stats:#?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -215,7 +215,8 @@ async fn need_waves(
     );
     let mut needing = Vec::new();
     for layer in layers.into_iter().filter(|it| !taken.contains(&it.name) && !standing.charter.maps_once) {
-        let is_overheard = terms.may_overhear && worker.overheard(standing, &layer).await.is_some();
+        let is_overheard =
+            (terms.may_overhear || layer.is_sparse) && worker.overheard(standing, &layer).await.is_some();
         needing.extend((!is_overheard && !standing.layerings.borrow().has_had_wave(layer.name)).then_some(layer));
     }
     needing

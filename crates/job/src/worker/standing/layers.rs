@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use tokio::time::timeout_at;
+use xorcast_coding::Layout;
 use xorcast_model::engine::{Query, Slots};
 use xorcast_model::{Digest, SegmentId, wire};
 use xorcast_vault::Broadcast;
@@ -39,6 +40,8 @@ pub struct OwnLayer {
     /// Each with its input.
     pub objects: Vec<(u16, Digest)>,
     pub bytes: u64,
+    /// It has fewer chunks than its cell has batches, so most of its streams would find no partners for XOR.
+    pub is_sparse: bool,
     /// Of where the objects are.
     placement: Digest,
     pub sent: Layer,
@@ -56,7 +59,10 @@ impl OwnLayer {
             let manifest = manifest.ok_or_else(|| Failure::of_box("a layer has another's manifest"))?;
             entries.extend(wire::decode_compressed::<Manifest>(manifest)?);
         }
+        let layout = entries.first().and_then(|it| Layout::of(&it.object.placement.cell));
+        let chunks: u64 = entries.iter().map(|it| u64::from(it.object.chunks)).sum();
         Ok(Arc::new(Self {
+            is_sparse: layout.is_some_and(|it| chunks < it.batches().into()),
             name: entries.iter().map(Entry::contents).sum(),
             stage: Digest::of(&sent.spec),
             objects: entries.iter().map(|it| (it.input, it.object.digest)).collect(),
