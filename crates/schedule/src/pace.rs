@@ -6,9 +6,9 @@ use xorcast_catalog::Position;
 
 /// Collectors deliver at about the same time, and a round is cheapest after the last of them.
 const QUIET: Duration = Duration::from_millis(400);
-/// Each round has a fixed cost, so a window has about this many, and a few more towards its close.
-const ROUNDS_PER_WINDOW: i64 = 15;
-/// Unless this much has come for each box, which is enough for XOR to gain what it can.
+/// A round that has failed, or that files put off, comes within this part of the window.
+const WAITS_PER_WINDOW: i64 = 15;
+/// A round is also due once this much has come for each box, which is enough for XOR to gain what it can.
 const ROUND_BYTES_PER_BOX: u64 = 1 << 20;
 /// While somebody waits for live results, a round follows new files at least this soon, and rests as long as it has worked.
 const WATCHED_INTERVAL_MS: i64 = 3_000;
@@ -64,7 +64,7 @@ impl Pace {
         let is_quiet = now_unix_ms - since_unix_ms >= QUIET.as_millis() as i64;
         // Files that never pause must not put a round off for ever.
         let has_waited =
-            now_unix_ms >= self.next_unix_ms + if is_quiet { 0 } else { self.interval_ms(outlook, now_unix_ms) / 2 };
+            now_unix_ms >= self.next_unix_ms + if is_quiet { 0 } else { self.wait_ms(outlook, now_unix_ms) / 2 };
         let is_awaited = outlook.is_watched
             && now_unix_ms >= self.next_watched_unix_ms + if is_quiet { 0 } else { WATCHED_INTERVAL_MS };
         let has_much = outlook.bytes.saturating_sub(self.covered.1) >= ROUND_BYTES_PER_BOX * outlook.boxes;
@@ -75,6 +75,10 @@ impl Pace {
             None => has_work && (has_waited || is_urgent || is_awaited),
         };
         is_wanted && outlook.close_unix_ms - now_unix_ms > self.expected_ms(outlook)
+    }
+
+    pub fn has_had_rounds(&self) -> bool {
+        self.covered.1 > 0
     }
 
     /// The change of input that the last round took in. `None` if it failed.
@@ -104,9 +108,8 @@ impl Pace {
         scaled((self.last_ms, self.last_bytes)).min(self.largest.map_or(i64::MAX, scaled))
     }
 
-    /// Halving towards the close, so that little is left for the job whenever the last files come.
-    fn interval_ms(&self, outlook: &Outlook, now_unix_ms: i64) -> i64 {
-        (outlook.window_ms / ROUNDS_PER_WINDOW).min((outlook.close_unix_ms - now_unix_ms) / 2)
+    fn wait_ms(&self, outlook: &Outlook, now_unix_ms: i64) -> i64 {
+        (outlook.window_ms / WAITS_PER_WINDOW).min((outlook.close_unix_ms - now_unix_ms) / 2)
     }
 
     pub fn note(&mut self, outlook: &Outlook, began_unix_ms: i64, took: Duration, is_done: bool) {
@@ -121,9 +124,10 @@ impl Pace {
         if is_done {
             (self.covered, self.followed) = ((outlook.changed_at, outlook.bytes), outlook.lender_generation);
         }
-        // Rounds leave half the time to other work, but a slow one must not cost the window its last.
-        let rest_ms = (2 * self.last_ms).min((outlook.close_unix_ms - began_unix_ms) / 2);
-        let pause_ms = self.interval_ms(outlook, began_unix_ms).max(rest_ms);
+        // XOR gains most in few, large rounds. Halving towards the close leaves the job little, whenever the last files come.
+        let half_ms = (outlook.close_unix_ms - began_unix_ms) / 2;
+        let retry_ms = self.wait_ms(outlook, began_unix_ms).max(2 * self.last_ms);
+        let pause_ms = if is_done { half_ms } else { retry_ms.min(half_ms) };
         self.next_unix_ms = began_unix_ms + pause_ms;
         self.next_watched_unix_ms = began_unix_ms + pause_ms.min(WATCHED_INTERVAL_MS.max(2 * self.last_ms));
     }
@@ -161,6 +165,19 @@ mod tests {
         pace.note(&outlook(10), 800_000, Duration::from_secs(4), true);
         pace.note(&outlook(12), 886_000, Duration::from_secs(6), true);
         assert_eq!([892_000, 893_000, 899_600].map(|now| pace.is_due(&outlook(13), now)), [false, true, false]);
+    }
+
+    #[test]
+    fn a_file_a_minute_makes_five_rounds_and_leaves_the_job_only_the_last() {
+        let (mut pace, mut rounds) = (Pace::default(), Vec::new());
+        for now in (0..900_000).step_by(1000) {
+            let outlook = Outlook { boxes: 25, ..outlook(now as u64 / 60_000) };
+            if pace.is_due(&outlook, now) {
+                pace.note(&outlook, now, Duration::from_secs(2), true);
+                rounds.push(outlook.changed_at);
+            }
+        }
+        assert_eq!(rounds, [1, 8, 11, 13, 14]);
     }
 
     #[test]
