@@ -18,7 +18,8 @@ use super::rank::Splitters;
 use crate::error::failed;
 use crate::sql::SESSION;
 
-const NEIGHBOURING_MINUTES: i64 = 30;
+/// A prime, so that keys of whole hours or days take all their tokens in turn too.
+const NEIGHBOURING_MINUTES: i64 = 31;
 const MINUTE_BITS: Token = 31;
 
 /// Turns each row's key into bytes that compare as the key does, on any processor.
@@ -46,11 +47,12 @@ impl KeyBytes {
         self.parts.iter().map(evaluate).try_collect().map_err(failed)
     }
 
-    /// Keys that differ only in the minute of one half hour get neighbouring tokens. They tend to lie on one segment, so
-    /// a task can name them as one range. This goes by values, as the sides of a join may spell their keys differently.
+    /// Keys that differ only in their minute get neighbouring tokens. They tend to lie on one segment, so a task can name
+    /// them as one range, which stays theirs from window to window. A key that is only a time has no such home, and
+    /// needs more tokens than those. This goes by values, as the sides of a join may spell their keys differently.
     fn hashes(&self, batch: &RecordBatch) -> engine::Result<Vec<Token>> {
         let mut columns = self.columns(batch)?;
-        let mut minutes = vec![None; batch.num_rows()];
+        let (mut minutes, is_only_time) = (vec![None; batch.num_rows()], columns.len() == 1);
         let time = columns.iter_mut().find_map(|column| match *column.data_type() {
             DataType::Timestamp(unit, _) => Some((column, unit)),
             _ => None,
@@ -63,13 +65,12 @@ impl KeyBytes {
                 if ticks? != last.0 {
                     last = (ticks?, split_time(ticks?, unit));
                 }
-                let (_, (half_hour, minute_in_it)) = last;
+                let (_, (turn, minute_in_it)) = last;
                 *minute = minute_in_it;
-                Some(half_hour)
+                Some(if minute_in_it.is_none() || is_only_time { turn } else { 0 })
             };
-            let half_hours: Int64Array =
-                ticks.as_primitive::<Int64Type>().iter().zip(&mut minutes).map(split).collect();
-            *column = cast(&half_hours, column.data_type()).map_err(failed)?;
+            let turns: Int64Array = ticks.as_primitive::<Int64Type>().iter().zip(&mut minutes).map(split).collect();
+            *column = cast(&turns, column.data_type()).map_err(failed)?;
         }
         let rows = self.converter.convert_columns(&columns).map_err(failed)?;
         let token = |(row, minute): (Row<'_>, Option<Token>)| {
@@ -80,7 +81,7 @@ impl KeyBytes {
     }
 }
 
-/// The number of a whole minute's half hour, and its place there. Any other time stays as it is.
+/// The number of a whole minute's turn through its tokens, and its place there. Any other time stays as it is.
 fn split_time(ticks: i64, unit: TimeUnit) -> (i64, Option<Token>) {
     let minute = 60
         * match unit {
@@ -141,16 +142,29 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn the_minutes_of_a_key_are_neighbours_and_all_keys_stay_apart() {
-        let keys = [("a", 1800), ("a", 1860), ("a", 3540), ("b", 1800), ("a", 3600), ("a", 1801), ("a", -60)];
-        let names: ArrayRef = Arc::new(StringArray::from_iter_values(keys.map(|(name, _)| name)));
-        let times: ArrayRef = Arc::new(TimestampSecondArray::from_iter_values(keys.map(|(_, time)| time)));
+    fn tokens(keys: &[(&str, i64)], parts: &[&str]) -> Vec<Token> {
+        let names: ArrayRef = Arc::new(StringArray::from_iter_values(keys.iter().map(|it| it.0)));
+        let times: ArrayRef = Arc::new(TimestampSecondArray::from_iter_values(keys.iter().map(|it| it.1)));
         let batch = RecordBatch::try_from_iter([("name", names), ("time", times)]).unwrap();
         let (key, schema) =
-            (["name", "time"].map(|part| col(part).sort(true, true)), batch.schema().try_into().unwrap());
-        let tokens = Tokenizer::new(&key, None, &schema).unwrap().tokens(&batch).unwrap();
-        assert_eq!(tokens[1..3], [tokens[0] + 1, tokens[0] + 29]);
-        assert!(tokens[2..].iter().map(|token| token & !MINUTE_BITS).all_unique());
+            (Vec::from_iter(parts.iter().map(|&part| col(part).sort(true, true))), batch.schema().try_into().unwrap());
+        Tokenizer::new(&key, None, &schema).unwrap().tokens(&batch).unwrap()
+    }
+
+    #[test]
+    fn the_minutes_of_a_key_are_neighbours_at_all_times_and_all_keys_stay_apart() {
+        let block = |token: &Token| token & !MINUTE_BITS;
+        for step_s in [60, 900, 3600, 86_400] {
+            let keys = Vec::from_iter((-3..28).map(|step| ("a", step * step_s)));
+            let tokens = tokens(&keys, &["name", "time"]);
+            assert!(tokens.iter().all_unique() && tokens.iter().map(block).all_equal(), "{step_s}");
+        }
+        let others = tokens(&[("a", 1800), ("b", 1800), ("a", 1801), ("a", 1802)], &["name", "time"]);
+        assert!(others.iter().map(block).all_unique());
+    }
+
+    #[test]
+    fn a_key_that_is_only_a_time_has_a_token_for_each_minute() {
+        assert!(tokens(&Vec::from_iter((0..1440).map(|minute| ("a", minute * 60))), &["time"]).iter().all_unique());
     }
 }
