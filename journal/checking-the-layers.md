@@ -9,7 +9,7 @@ Some of the design's rules are about work, and breaking those gives no wrong ans
 |---|---|---|
 | Only the pin defines the answer | The reference run on each pin | `withdrawn-layer-stays`, `results-of-other-input`, `layers-need-not-add-up`, `new-layer-counts-twice`, `answer-for-other-input` |
 | An empty layer is stated | The same | `unheard-file-skipped`, `silent-segment-is-empty`, `silence-is-proof`, `evicted-rows-are-none` |
-| Names go by content | The same | `names-not-by-content` |
+| Names go by content | The same | `names-not-by-content`, `repaired-file-counts-twice` |
 | Every token is taken once | The same | `failed-share-taken` |
 | A dark cell's ranges move | Leaving out a sixth does under a quarter again | `crews-not-fostered` |
 | Only the layer that differs is mapped again | A withdrawal shuffles under 5% again | `all-layers-cut-anew` |

@@ -73,8 +73,8 @@ That took the 40 x 25 run from 7.17 to 9.07 s, with other changes between, so it
 
 ## What is left
 
-- The charter is drawn up in each window's first round, and the leader sends it to every segment. Tokens hash the half hour, so the last window's map is of no use, and the second half of an hour's window has no locality.
-  To count minutes from the window's start would mend both, but plans that are shared between windows must then agree on it.
 - After working ahead, the longest step is a faulty owner: it is watched only once its update is sent. Its silence at the multicasts before that could tell sooner.
 - Each update names every segment's digest twice, 3 kB on 80 segments, and each order once. So the leader's bytes still grow with the square of the segments.
 - A live segment could speak for a dark one's input.
+
+[Rounds without a barrier](rounds-without-a-barrier.md) and [a key's home](homes-of-keys.md) followed.

@@ -91,6 +91,8 @@ pub struct Series {
     pub origins: usize,
     /// Rounds too take their own cell's rows from what boxes have overheard, and not from a coded wave.
     pub always_overhears: bool,
+    /// The round's input is a sample of the last window's. It only serves to deal the tokens.
+    pub is_sample: bool,
     /// There is no time left to shuffle the rows again by another key.
     pub is_hurried: bool,
     /// The boxes keep its work at least so long, unless they are told to forget it.

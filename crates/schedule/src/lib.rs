@@ -21,6 +21,7 @@ mod pace;
 mod pages;
 mod publisher;
 mod rounds;
+mod sample;
 mod submitter;
 #[cfg(test)]
 mod test_log;

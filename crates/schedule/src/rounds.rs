@@ -18,7 +18,7 @@ use crate::basis::{Basis, Input, Taken};
 use crate::pace::{Outlook, Pace};
 use crate::publisher::{Publisher, Rounds};
 use crate::turn::{Break, Turn};
-use crate::{RECENT_WINDOWS, Scheduler};
+use crate::{RECENT_WINDOWS, Scheduler, sample};
 
 pub(crate) const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -58,6 +58,8 @@ struct Lane<'a> {
 #[derive(Default)]
 struct Progress {
     pace: Pace,
+    /// By the window before.
+    is_dealt: bool,
     /// The last that took in all there was, if no figures were made of it.
     unpublished: Option<Taken>,
 }
@@ -121,7 +123,13 @@ async fn tend_open_windows(&Lane { scheduler, basis, shift, worker, ref places, 
             publisher.note_open(window);
             let mut rounds = Rounds { covered: None, input: None };
             if window >= schedule.from && (is_watched || basis.has_unasked_rounds(scheduler, place)) {
+                let before = paces.get(&basis.series(name, sample::window_before(&turn, window)));
+                let has_sample = place == 0 && before.is_some_and(|it| it.pace.has_had_rounds());
                 let progress = paces.entry(basis.series(name, window)).or_default();
+                if has_sample && !progress.is_dealt && sample::is_due(&turn, window).await {
+                    progress.is_dealt = true;
+                    sample::deal_keys(&turn, window).await;
+                }
                 rounds = advance(&turn, shift, window, progress, is_watched).await;
             }
             publisher.answer_open(&turn, shift, questions, rounds).await;
@@ -147,7 +155,7 @@ async fn advance(turn: &Turn<'_>, shift: &Shift, window: Window, progress: &mut 
 async fn round_if_due(
     turn: &Turn<'_>,
     window: Window,
-    Progress { pace, unpublished }: &mut Progress,
+    Progress { pace, unpublished, .. }: &mut Progress,
     is_watched: bool,
     must_make_way: &(impl Fn() -> bool + Sync),
 ) -> Option<Input> {

@@ -20,6 +20,8 @@ const LIGHT_BUCKET_BYTES: std::ops::RangeInclusive<u64> = 4 << 10..=1 << 20;
 const LIGHT_BUCKETS_MAX: u64 = 1 << 16;
 /// A cell with this share of a bucket gets it, however busy it is.
 const HOME_PERCENT_MIN: u64 = 40;
+/// One with so many times an even share gets it while it has room.
+const CLAIM_TIMES_EVEN: u64 = 2;
 /// Odd, and near the golden section of the slots, so that any stretch of places is spread evenly over them.
 const STRIPE_STRIDE: Token = 13;
 const TOKENS: u64 = 1 << Token::BITS;
@@ -160,7 +162,7 @@ fn stretches(cells: &[CellCensus]) -> Vec<Stretch> {
     stretches
 }
 
-/// Each stretch's cell: its home if it has one, and otherwise the least loaded, largest stretches first.
+/// Each stretch's cell: its home if it has one. Otherwise, largest stretches first, one that it spans, or the least loaded.
 fn assign(cells: &[CellCensus], stretches: &[Stretch]) -> Vec<u16> {
     let able = || (0..cells.len()).filter(|&cell| cells[cell].reducers > 0);
     let home = |stretch: &Stretch| {
@@ -177,10 +179,15 @@ fn assign(cells: &[CellCensus], stretches: &[Stretch]) -> Vec<u16> {
         .for_each(|(home, stretch)| home.iter().for_each(|&cell| loads[cell] += stretch.bytes()));
     let mut homeless: Vec<_> = (0..stretches.len()).filter(|&i| homes[i].is_none()).collect();
     homeless.sort_by_cached_key(|&i| Reverse(stretches[i].bytes()));
+    let reducers: u64 = cells.iter().map(|cell| u64::from(cell.reducers)).sum();
+    let (even_load, able_cells) = (stretches.iter().map(Stretch::bytes).sum::<u64>() / reducers, able().count() as u64);
     for i in homeless {
-        let load_with_it = |&cell: &usize| (loads[cell] + stretches[i].bytes()) / u64::from(cells[cell].reducers);
-        let cell = able().min_by_key(load_with_it).expect("some cell has reducers");
-        loads[cell] += stretches[i].bytes();
+        let (bytes, bytes_in) = (stretches[i].bytes(), |&cell: &usize| stretches[i].bytes_by_cell[cell]);
+        let load_with_it = |&cell: &usize| (loads[cell] + bytes) / u64::from(cells[cell].reducers);
+        let spanned = able().filter(|cell| bytes_in(cell) > bytes / able_cells * CLAIM_TIMES_EVEN);
+        let cell = spanned.filter(|cell| load_with_it(cell) <= even_load).max_by_key(bytes_in);
+        let cell = cell.or_else(|| able().min_by_key(load_with_it)).expect("some cell has reducers");
+        loads[cell] += bytes;
         homes[i] = Some(cell);
     }
     homes.into_iter().map(|home| home.expect("every stretch has a cell by now") as u16).collect()
@@ -244,6 +251,18 @@ mod tests {
         let cell_of = |token| buckets[buckets.partition_point(|bucket| bucket.range.last < token)].cell;
         let at_home = (0..4000).filter(|&key| minutes(key).all(|token| u32::from(cell_of(token)) == key % 2));
         assert!(at_home.count() > 3800);
+    }
+
+    #[test]
+    fn keys_that_span_a_few_of_many_cells_stay_in_one_of_those_and_the_cells_stay_even() {
+        let spans = |key: u32, cell: u32| [key, key / 3 + 1, key / 7 + 2].iter().filter(|&it| it % 20 == cell).count();
+        let keys = Vec::from_iter((0..2000).filter(|&key| (0..20).all(|cell| spans(key, cell) <= 1)));
+        let heavy = |cell| Vec::from_iter(keys.iter().filter(|&&key| spans(key, cell) == 1).map(|&key| (key, 3000)));
+        let buckets = cut(&Vec::from_iter((0..20).map(|it| cell(&heavy(it), 0, 25))), &[], None);
+        let near = buckets.iter().filter(|it| spans(it.range.last, it.cell.into()) == 1).count();
+        assert!(near * 10 >= keys.len() * 9, "{near} of {}", keys.len());
+        let load = |cell| buckets.iter().filter(|it| it.cell == cell).map(|it| it.bytes).sum::<u64>();
+        assert!((0..20).all(|cell| load(cell) <= (keys.len() as u64 / 20 + 1) * 9000));
     }
 
     #[test]

@@ -45,9 +45,10 @@ pub struct Charter {
     pub spec: Bytes,
     /// The inputs whose files are mapped as they are overheard.
     pub topics: Vec<(u16, Digest)>,
-    /// How many boxes had delivered when the tokens were dealt, and how much.
+    /// How many boxes had delivered when the tokens were dealt, and how much: in all, and on each segment.
     pub origins: usize,
     pub input_bytes: u64,
+    pub counted: BTreeMap<SegmentId, u64>,
     /// See [`super::WaveOrder::maps_once`].
     pub maps_once: bool,
     /// Their shares have every token exactly once.

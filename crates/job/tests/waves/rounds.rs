@@ -1,5 +1,6 @@
 //! Jobs that build on rounds over an input that grows.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -690,6 +691,36 @@ async fn a_late_round_takes_no_more_calls_between_segments_than_a_prompt_one() {
     open.round().await;
     assert_eq!(calls.lock().iter().filter(|it| [30, 31, 54].contains(it)).count(), 5 * 4);
     open.job().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_that_are_dealt_by_a_sample_spare_the_first_round_its_count_and_none_of_the_sample_counts() {
+    let mut open = Open { rows_per_file: 300, ..Open::start(WIDE, "group").await };
+    let mut spec = open.spec();
+    spec.series.iter_mut().for_each(|series| series.is_sample = true);
+    open.cluster.boxes[0].worker.round(spec).await.unwrap();
+    (open.cluster.objects, open.cluster.rows) = Default::default();
+    open.deliver(0..30, 300).await;
+    let calls = open.cluster.calls_across();
+    open.round().await;
+    assert_eq!(BTreeSet::from_iter(calls.lock().iter().copied().filter(|it| (26..59).contains(it))), [26, 30].into());
+    assert_eq!(counted(&open.job().await, "reused"), 30 * 300 * 12);
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_are_dealt_again_if_a_large_segment_delivers_only_after_the_first_round() {
+    let mut open = Open::start(Setup { rows_per_box: 0, ..WIDE }, "group").await;
+    let keys_of = |segment: usize| Vec::from_iter((0..60).map(|key| key * 5 + segment as u32));
+    for segments in [0..4, 0..5, 0..5] {
+        for segment in segments {
+            open.rows_per_file = if segment == 4 { 8000 } else { 2000 };
+            open.deliver_keys(segment * 6..segment * 6 + 6, &keys_of(segment)).await;
+        }
+        open.round().await;
+    }
+    open.deliver_keys(24..30, &keys_of(4)).await;
+    let stats = open.job().await;
+    assert!(counted(&stats, "cross_segment") < 6 * 8000 * 12 / 10, "{stats:#?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,11 +4,13 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use itertools::Itertools;
 use xorcast_model::engine::TokenRange;
 use xorcast_model::{Digest, JobError, NodeId, SegmentId, wire};
 
 use super::Candidate;
 use super::led::LedStage;
+use super::sources::Sources;
 use crate::batches::{Batches, Dealing};
 use crate::census::{Tally, is_sparse};
 use crate::coordinator::buckets::{self, Bucket, CellCensus};
@@ -23,6 +25,10 @@ const NOMINAL_SHARE_BYTES: u64 = 1 << 20;
 /// Where each share asks every box of its cell, more of them would cost more than their few rows do.
 const BYTES_PER_ASKED_BOX_MIN: u64 = 12 << 10;
 const SHARES_MIN: u64 = 4;
+/// A segment's keys may have lost their home if it has so many times the part of the input that was counted of it.
+const UNDERCOUNT_MAX: f64 = 3.0;
+/// Less costs little air, wherever it goes.
+const MISSED_BYTES_MIN: u64 = 512 << 10;
 
 /// What a segment has counted.
 pub struct Count {
@@ -46,6 +52,11 @@ impl Run<'_> {
         let counts = self.count(stage, standing).await?;
         let boxes: u64 = counts.iter().map(|it| it.owners.len() as u64).sum();
         if boxes == 0 {
+            return Ok(None);
+        }
+        // A key that is only a time gets other tokens in each window.
+        let blocks = counts.iter().flat_map(|it| it.census.census.heavy()).map(|it| it.0).unique().take(3).count();
+        if stage.series.is_sample && standing.has_slots && (1..=2).contains(&blocks) {
             return Ok(None);
         }
         if stage.info.bets.even_key != 0 && self.room.has_hot_token(counts.iter().map(|it| &it.census.census), boxes) {
@@ -72,6 +83,7 @@ impl Run<'_> {
             topics: stage.topics(),
             origins: stage.series.origins,
             input_bytes,
+            counted: counts.iter().map(|it| (it.segment, it.input_bytes)).collect(),
             maps_once,
             crews: self.env.cpu.brief(move || deal_tokens(counts, standing.has_slots, maps_once, growth)).await,
         };
@@ -113,6 +125,16 @@ impl Run<'_> {
         };
         Ok(by_segment.into_iter().map(count).collect())
     }
+}
+
+/// Large segments deliver last, and one may have been away when the tokens were dealt.
+pub(super) fn has_missed_a_segment(charter: &Charter, sources: &Sources) -> bool {
+    let growth = sources.bytes() as f64 / charter.input_bytes.max(1) as f64;
+    sources.0.iter().any(|(&segment, entries)| {
+        let counted = charter.counted.get(&segment).copied().unwrap_or(0);
+        let bytes: u64 = entries.iter().map(|it| it.object.bytes).sum();
+        bytes >= MISSED_BYTES_MIN && bytes as f64 > counted as f64 * growth * UNDERCOUNT_MAX
+    })
 }
 
 /// The input will grow to `growth` times what was counted. Some segment must have owners.

@@ -55,12 +55,16 @@ impl Run<'_> {
     }
 
     /// The stage's charter, which is drawn up now if there is none that fits. `None` if that would be in vain.
-    async fn charter_for(&mut self, stage: &Candidate<'_>) -> Outcome<Option<Arc<LedStage>>> {
+    async fn charter_for(&mut self, stage: &Candidate<'_>, sources: &Sources) -> Outcome<Option<Arc<LedStage>>> {
         let (key, known) = (
             self.key_of(stage.series.name, stage.reuse.fingerprint, stage.info, stage.sides),
             self.led_stage(stage.info),
         );
-        let has_few_origins = |it: &LedStage| stage.series.origins >= 2 * it.standing.charter.origins;
+        let has_few_origins = |it: &LedStage| {
+            let is_early = it.standing.notes.lock().rounds <= 1 && !stage.series.is_hurried;
+            stage.series.origins >= 2 * it.standing.charter.origins
+                || is_early && founding::has_missed_a_segment(&it.standing.charter, sources)
+        };
         let is_fit =
             |it: &&Arc<LedStage>| it.standing.charter.standing.key == key && !(self.is_round && has_few_origins(it));
         if let Some(fit) = known.as_ref().filter(is_fit) {
@@ -84,7 +88,7 @@ impl Run<'_> {
         if told.is_none() && sources.bytes_per_box_max(&self.env.link) > room as u64 {
             return Ok(Vec::new());
         }
-        let Some(led) = self.charter_for(stage).await? else { return Ok(Vec::new()) };
+        let Some(led) = self.charter_for(stage, &sources).await? else { return Ok(Vec::new()) };
         let notes = *led.standing.notes.lock();
         self.timeline.add_rounds(notes.rounds, notes.load);
         let crews = led.standing.charter.crews.len();
@@ -176,7 +180,10 @@ impl Run<'_> {
     /// Brings the stage's shares up to the input so far. Gives their results if it has them all, and the next stage can stand too.
     pub(super) async fn round(&mut self, stage: &Candidate<'_>) -> Outcome<Option<Vec<Kept>>> {
         let Some(sources) = self.sources(stage.inputs) else { return Ok(None) };
-        let Some(led) = self.charter_for(stage).await? else { return Ok(None) };
+        let Some(led) = self.charter_for(stage, &sources).await? else { return Ok(None) };
+        if stage.series.is_sample {
+            return self.proclaim(&led, sources, Call::of(&stage.series, self.timeline.began)).await.map(|()| None);
+        }
         let reduce = if led.standing.notes.lock().are_results_large { Reduce::Nothing } else { Reduce::Changed };
         let call = Call { reduce, returned_bytes_max: 0, ..Call::of(&stage.series, self.timeline.began) };
         let Reaped { bundles, load, result_bytes, share_bytes, are_too_large, has_failed, .. } =

@@ -187,6 +187,17 @@ impl Run<'_> {
         Ok(reaped)
     }
 
+    /// Gives a new charter to these segments before they have any input, so that they overhear the first files too.
+    pub(super) async fn proclaim(&mut self, led: &LedStage, mut sources: Sources, call: Call) -> Outcome<()> {
+        if !led.is_new.load(Relaxed) || !led.told.lock().is_empty() {
+            return Ok(());
+        }
+        sources.0.values_mut().for_each(Vec::clear);
+        let input = Input::from_iter(sources.0.keys().map(|&segment| (segment, Contents::default())));
+        let works = allot(std::iter::empty(), &input, &BTreeSet::new());
+        self.pass(led, (&sources, &input), &call, &works, false).await.map(drop)
+    }
+
     fn note_work(&mut self, load: Load, crew: &mut Reduced) {
         self.timeline.note_mishaps(&self.env.link.grid(), std::mem::take(&mut crew.mishaps), "tasks_moved");
         self.timeline.add_bytes("shuffle_sent", load.sent_bytes);

@@ -1,0 +1,40 @@
+# Rounds without a barrier
+
+## The problem
+
+[On 2,000 boxes](large-grid.md) the first round took over 16 s and was ended, and no later one finished. That run's logs do not say where the time went. Reading the code showed five ways in which lateness made work:
+
+| What was late | What it cost |
+|---|---|
+| One segment's layers | No crew reduced, and the leader began no further round |
+| The leader's wait, which it then dropped | Every wave, import and reduce under way was aborted with its call |
+| The charter, 67 kB on 40 segments and twice that on 80 | The leader sent it to each: 2.7 MB on 40 segments in the simulator, so over 4 s of its air on 80. Meanwhile each segment that had it asked each that lacked it every 50 ms |
+| An answer for layers | After 1 s its box was pinged, and up to two more were asked for the same rows |
+| A round, by about seven files | Rows no longer came along with the answers. Each of 2,000 owners pulled from each of 79 segments |
+
+## The design
+
+- **A round outlasts its order.** The delegate's work belongs to the charter. Rounds of one crew take turns, the newest of those that wait does the work of all, and a job ends any at its next step.
+- **A crew takes what others have.** Once half of the segments' layers have come, it waits twice as long again and 2 s. Then it reduces with what it had of the rest, whose layers keep coming.
+  The bundle names that input, so the job does the difference as it would for a late file. The leader leaves slow segments by the same rule.
+- **A round asks each segment once,** and never hedges. A box that lacks the charter or the layer holds the question for up to 5 s.
+- **The charter goes down a tree,** three segments from each.
+- **Rows come along by the size of one delivery,** not of the round.
+
+Each has a test in `crates/job/tests/waves/rounds.rs`. With one of five segments 30 s slow, a round took over 30 s, and now takes under 10. The leader serves the charter 3 times on 16 segments, where it did 15 times.
+A round of 13 files a box makes the 20 calls between five segments that a round of one does. What each gains in seconds on 80 segments was not measured: the simulator needs 11 GB for 20 segments and 15 files.
+
+## Ways that lost
+
+| Way | Why not |
+|---|---|
+| Cells start their own rounds | They would cut what they have overheard, and one unlisted file would cost its layer again. A cell that asks a moment too early lags a round. As a clock the leader now holds nobody up, and a lost one delays only the next round |
+| One standing question to each other segment | The link polls every open call, so 6,320 of them would never be quiet |
+| Short marks in place of the digests in a round's order | An order names every segment in 18 bytes. With five rounds that is 0.7 MB a window on 80 segments, and 17 MB on 400. It was calculated, and not built |
+
+## Wrong guesses
+
+**That work which outlasts its order is harmless.** A round that was dropped before it reached some segment kept asking that one for a layer that was never cut, and the job waited two minutes for its turn to ask.
+A seed of rounds that are cut short found it. Hence the single question, which a segment also answers once it has its last layer.
+
+**That a newer round should end an older one.** A cell that is slower than the rounds would then never reduce.
