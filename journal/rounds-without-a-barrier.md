@@ -15,7 +15,7 @@
 ## The design
 
 - **A round outlasts its order.** The delegate's work belongs to the charter. Rounds of one crew take turns, the newest of those that wait does the work of all, and a job ends any at its next step.
-- **A crew takes what others have.** Once half of the segments' layers have come, it waits twice as long again and 2 s. Then it reduces with what it had of the rest, whose layers keep coming.
+- **A crew takes what others have.** Once half of the segments' layers have come, it waits a quarter as long again and 2 s. Then it reduces with what it had of the rest, whose layers keep coming.
   The bundle names that input, so the job does the difference as it would for a late file. The leader leaves slow segments by the same rule.
 - **A round asks each segment once,** and never hedges. A box that lacks the charter or the layer holds the question for up to 5 s.
 - **The charter goes down a tree,** three segments from each.
@@ -24,13 +24,24 @@
 Each has a test in `crates/job/tests/waves/rounds.rs`. With one of five segments 30 s slow, a round took over 30 s, and now takes under 10. The leader serves the charter 3 times on 16 segments, where it did 15 times.
 A round of 13 files a box makes the 20 calls between five segments that a round of one does. What each gains in seconds on 80 segments was not measured: the simulator needs 11 GB for 20 segments and 15 files.
 
+## On 2,000 real boxes
+
+With these changes, and those to the link, the log and the cut-off, the grid no longer collapsed. But the result took 26.6 s, and the rounds were much of the cause:
+
+- After the first round none came for 61 s, since a window that starts in 1970 only halved the time to its close. The next two took 22 s each, and the largest segment never caught up. A round now follows each delivery unless time is plentiful.
+- Crews waited three times as long as half of the segments took, and the leader three times as long as half of the crews. That is still a barrier, and both now wait a quarter longer.
+- A round was skipped if the last had taken longer than the time that was left. As a round now outlasts the close, half of that time is enough.
+
+Plain exchange took as much air as the ingest, though only a tenth of the rows cross. Each takes the air three times: out, in, and the multicast. That leaves about 18 bytes a row, where a file's broadcast has 5.
+On 80 segments nearly every such row is a run of its own with its meter's name, and a frame has about ten. This is calculated from the totals, and not mended.
+
 ## Ways that lost
 
 | Way | Why not |
 |---|---|
 | Cells start their own rounds | They would cut what they have overheard, and one unlisted file would cost its layer again. A cell that asks a moment too early lags a round. As a clock the leader now holds nobody up, and a lost one delays only the next round |
 | One standing question to each other segment | The link polls every open call, so 6,320 of them would never be quiet |
-| Short marks in place of the digests in a round's order | An order names every segment in 18 bytes. With five rounds that is 0.7 MB a window on 80 segments, and 17 MB on 400. It was calculated, and not built |
+| Short marks in place of the digests in a round's order | An order names every segment in 18 bytes. With six rounds that is 0.8 MB a window on 80 segments, and 20 MB on 400. It was calculated, and not built |
 
 ## Wrong guesses
 

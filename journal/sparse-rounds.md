@@ -13,12 +13,12 @@ A minute's files have about 110 chunks, so most groups have one. A large feeder'
 | Place a minute's chunks on batches that pair up | A group needs a batch of each of its receivers, so all 25 owners need all batches filled |
 | Smaller chunks | A stream would be one run or none, as uneven as before, and stored files would grow |
 | Carry what does not pair up into the next wave | A layer would be half delivered, and no slot could be reduced until the rest came. Not built |
-| Fewer, larger rounds | **Built.** A round waits for half of the time to the close, so a window has rounds after 1, 8, 11, 13 and 14 files |
+| Fewer, larger rounds | **Built.** While time is plentiful, a round waits for half of it. A window has rounds after 1, 8, 11, 12, 13 and 14 files |
 | No wave for a layer with fewer chunks than batches, if it was overheard | **Built.** Every box has mapped those rows anyway |
 
 ## What they gain
 
-`xorcast-sim main-job --segments 2 --file-gap 60 --windows 2`, one run each. The figures are of the second window, and both answers were checked.
+`xorcast-sim main-job --segments 2 --file-gap 60 --windows 2`, one run each. The figures are of the second window, and both answers were checked. There was no round after 12 files then.
 
 | | Rounds | Waves deliver | They send | Gain | All shuffled bytes | From the close |
 |---|---|---|---|---|---|---|

@@ -5,13 +5,12 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use xorcast_net::Link;
 
-/// The busiest segment has about twice the usual input.
-const TIMES_WAITED: u32 = 2;
 const GRACE: Duration = Duration::from_secs(2);
 
-/// Resolves once the rest have taken far longer than the first `half` did.
+/// Resolves once the rest have taken clearly longer than the first `half` did. The coordinator's wait adds to the crews',
+/// and both must leave time for the next delivery.
 pub async fn until_rest_lag(link: &Link, half: impl Future<Output = ()>) {
     let began = Instant::now();
     half.await;
-    sleep(began.elapsed() * TIMES_WAITED + GRACE.mul_f64(link.slowness())).await;
+    sleep(began.elapsed() / 4 + GRACE.mul_f64(link.slowness())).await;
 }

@@ -6,8 +6,13 @@ use xorcast_catalog::Position;
 
 /// Collectors deliver at about the same time, and a round is cheapest after the last of them.
 const QUIET: Duration = Duration::from_millis(400);
-/// A round that has failed, or that files put off, comes within this part of the window.
+/// New files wait for at most this part of the window, unless time is plentiful.
 const WAITS_PER_WINDOW: i64 = 15;
+/// It is while half of the time to the close is at least so long, and so many times what the last round took.
+const PLENTY_MS: i64 = 120_000;
+const PLENTY_TIMES_ROUND: i64 = 30;
+/// Otherwise a round follows each delivery, which is whatever adds this part of the input.
+const DELIVERY_ONE_IN: u64 = 20;
 /// A round is also due once this much has come for each box, which is enough for XOR to gain what it can.
 const ROUND_BYTES_PER_BOX: u64 = 1 << 20;
 /// While somebody waits for live results, a round follows new files at least this soon, and rests as long as it has worked.
@@ -28,6 +33,8 @@ pub(crate) struct Pace {
     followed: Option<u32>,
     next_unix_ms: i64,
     next_watched_unix_ms: i64,
+    /// `None` while time is plentiful.
+    next_delivery_unix_ms: Option<i64>,
     /// What the last round took, and how much was new to it.
     last_ms: i64,
     last_bytes: u64,
@@ -67,14 +74,17 @@ impl Pace {
             now_unix_ms >= self.next_unix_ms + if is_quiet { 0 } else { self.wait_ms(outlook, now_unix_ms) / 2 };
         let is_awaited = outlook.is_watched
             && now_unix_ms >= self.next_watched_unix_ms + if is_quiet { 0 } else { WATCHED_INTERVAL_MS };
-        let has_much = outlook.bytes.saturating_sub(self.covered.1) >= ROUND_BYTES_PER_BOX * outlook.boxes;
+        let new_bytes = outlook.bytes.saturating_sub(self.covered.1);
+        let has_delivery = self.next_delivery_unix_ms.is_some_and(|it| now_unix_ms >= it)
+            && new_bytes >= outlook.bytes / DELIVERY_ONE_IN;
+        let has_much = has_delivery || new_bytes >= ROUND_BYTES_PER_BOX * outlook.boxes;
         let is_urgent = self.failures == 0 && has_much && is_quiet;
         let has_work = outlook.bytes > 0 && outlook.changed_at != self.covered.0;
         let is_wanted = match outlook.lender_generation.map(|it| self.followed != Some(it)) {
             Some(is_behind) => (is_behind && (self.failures == 0 || has_waited)) || (has_work && is_awaited),
             None => has_work && (has_waited || is_urgent || is_awaited),
         };
-        is_wanted && outlook.close_unix_ms - now_unix_ms > self.expected_ms(outlook)
+        is_wanted && outlook.close_unix_ms - now_unix_ms > self.expected_ms(outlook) / 2
     }
 
     pub fn has_had_rounds(&self) -> bool {
@@ -98,7 +108,7 @@ impl Pace {
         new > HARMLESS_AIRTIME_MAX && new.as_secs_f64() > passed_s * FILES_AIR_SHARE_MAX
     }
 
-    /// A round that the close cuts short is wasted, and its traffic delays the last files.
+    /// A round goes on past the close, but then shares the air with the last files.
     fn expected_ms(&self, outlook: &Outlook) -> i64 {
         let scaled = |(ms, bytes): (i64, u64)| {
             let growth = outlook.bytes.saturating_sub(self.covered.1) as f64 / bytes.max(1) as f64;
@@ -126,8 +136,10 @@ impl Pace {
         }
         // XOR gains most in few, large rounds. Halving towards the close leaves the job little, whenever the last files come.
         let half_ms = (outlook.close_unix_ms - began_unix_ms) / 2;
-        let retry_ms = self.wait_ms(outlook, began_unix_ms).max(2 * self.last_ms);
-        let pause_ms = if is_done { half_ms } else { retry_ms.min(half_ms) };
+        let has_plenty = is_done && half_ms >= PLENTY_MS.max(PLENTY_TIMES_ROUND * self.last_ms);
+        let short_ms = self.wait_ms(outlook, began_unix_ms).max(2 * self.last_ms).min(half_ms);
+        let pause_ms = if has_plenty { half_ms } else { short_ms };
+        self.next_delivery_unix_ms = (!has_plenty).then_some(began_unix_ms + WATCHED_INTERVAL_MS);
         self.next_unix_ms = began_unix_ms + pause_ms;
         self.next_watched_unix_ms = began_unix_ms + pause_ms.min(WATCHED_INTERVAL_MS.max(2 * self.last_ms));
     }
@@ -156,7 +168,7 @@ mod tests {
         for (files, began_unix_ms, took_s) in [(100, 780_000, 16), (200, 810_000, 8), (210, 850_000, 11)] {
             pace.note(&outlook(files), began_unix_ms, Duration::from_secs(took_s), true);
         }
-        assert_eq!([862_000, 875_000, 895_000].map(|now| pace.is_due(&outlook(300), now)), [false, true, false]);
+        assert_eq!([862_000, 875_000, 897_000].map(|now| pace.is_due(&outlook(300), now)), [false, true, false]);
     }
 
     #[test]
@@ -164,20 +176,31 @@ mod tests {
         let mut pace = Pace::default();
         pace.note(&outlook(10), 800_000, Duration::from_secs(4), true);
         pace.note(&outlook(12), 886_000, Duration::from_secs(6), true);
-        assert_eq!([892_000, 893_000, 899_600].map(|now| pace.is_due(&outlook(13), now)), [false, true, false]);
+        assert_eq!([892_000, 893_000, 899_800].map(|now| pace.is_due(&outlook(13), now)), [false, true, false]);
     }
 
-    #[test]
-    fn a_file_a_minute_makes_five_rounds_and_leaves_the_job_only_the_last() {
-        let (mut pace, mut rounds) = (Pace::default(), Vec::new());
-        for now in (0..900_000).step_by(1000) {
-            let outlook = Outlook { boxes: 25, ..outlook(now as u64 / 60_000) };
+    /// How many deliveries each round has, if they are listed 3 s after their time.
+    fn rounds(gap_ms: i64, window_ms: i64, took_s: u64) -> Vec<u64> {
+        let (mut pace, mut rounds, close_unix_ms) = (Pace::default(), Vec::new(), 15 * gap_ms);
+        for now in (3000..close_unix_ms).step_by(500) {
+            let outlook = Outlook { boxes: 25, close_unix_ms, window_ms, ..outlook(((now - 3000) / gap_ms) as u64) };
             if pace.is_due(&outlook, now) {
-                pace.note(&outlook, now, Duration::from_secs(2), true);
+                pace.note(&outlook, now, Duration::from_secs(took_s), true);
                 rounds.push(outlook.changed_at);
             }
         }
-        assert_eq!(rounds, [1, 8, 11, 13, 14]);
+        rounds
+    }
+
+    #[test]
+    fn rounds_are_few_while_time_is_plentiful_and_leave_the_job_only_the_last_files() {
+        assert_eq!(rounds(60_000, 900_000, 2), [1, 7, 11, 12, 13, 14]);
+    }
+
+    #[test]
+    fn a_round_follows_each_delivery_in_a_hurried_window_and_if_rounds_are_slow() {
+        assert_eq!(rounds(10_000, i64::MAX / 2, 8), Vec::from_iter(1..15));
+        assert_eq!(rounds(60_000, 900_000, 30), Vec::from_iter(1..15));
     }
 
     #[test]
