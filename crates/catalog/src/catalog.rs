@@ -40,6 +40,8 @@ pub(crate) struct Shared {
     /// Of the latest term in which this box served.
     interest: Mutex<Option<(u128, Arc<Interest>)>>,
     listed: Mutex<Listed>,
+    /// Held while a long answer is made, and is on its way.
+    pub long_read: Arc<tokio::sync::Mutex<()>>,
     pub manifests: Arc<Manifests>,
     pub amnesia: Arc<crate::amnesia::Amnesia>,
 }
@@ -84,8 +86,8 @@ impl Catalog {
         let hooks = Arc::new(Hooks::default());
         let (amnesia, log) = (hooks.amnesia.clone(), ReplicatedLog::start(link, disk, cpu, config, hooks));
         let (stop, (changed_results, changed)) = (log.context.stop.clone(), mpsc::channel(CHANGED_RESULTS_MAX));
-        let (interest, listed, manifests) = Default::default();
-        let shared = Arc::new(Shared { log, changed_results, interest, listed, manifests, amnesia });
+        let (interest, listed, long_read, manifests) = Default::default();
+        let shared = Arc::new(Shared { log, changed_results, interest, listed, long_read, manifests, amnesia });
         let served = shared.clone();
         shared.log.serve(move |from, request| service::answer(served.clone(), from, request));
         tokio::spawn(stop.clone().run_until_cancelled_owned(vital::task(shared.clone().tend_holders(changed))));
@@ -180,10 +182,12 @@ impl Catalog {
 
     pub(crate) async fn read<T: Cbor>(&self, read: Read, deadline: Instant) -> Result<T> {
         let is_gathered = self.haste == Haste::Unhurried || read.is_one_lookup();
+        let is_long = read.may_be_long();
         let (mut met, request) = (self.met(), Request::Read(read));
         loop {
             let met_before = *met.borrow_and_update();
             let (answer, Coded(leader)): (Reply, _) = match is_gathered {
+                _ if is_long => self.ask_leader_for_much(&request, deadline).await?,
                 true => self.ask_gathered(&request, self.haste, deadline).await?,
                 false => self.ask_leader(&request, deadline).await?,
             };

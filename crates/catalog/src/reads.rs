@@ -125,6 +125,11 @@ reads! {
 }
 
 impl Read {
+    /// Whether its answer has no pages, and may be megabytes.
+    pub fn may_be_long(&self) -> bool {
+        matches!(self, Self::pinned_input { .. })
+    }
+
     /// Whether its cost does not grow with files, windows or jobs. No other is answered on the log's thread.
     pub fn is_one_lookup(&self) -> bool {
         matches!(

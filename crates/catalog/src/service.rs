@@ -17,6 +17,8 @@ use crate::{Holding, Job, Leadership, held_results, restoring};
 
 /// After this long the caller is told that the job is still running, and asks again.
 const WAIT_MAX: Duration = Duration::from_secs(10);
+/// A long answer shares the air with other work.
+const TURN_AIRTIMES: u32 = 2;
 
 type Answer<T> = Result<T, NoAnswer>;
 
@@ -29,6 +31,7 @@ pub async fn answer(shared: Arc<Shared>, from: NodeId, request: Request) -> Byte
         manifests: shared.manifests.clone(),
     };
     match request {
+        Request::Read(query) if query.may_be_long() => read_in_turn(shared, from, query).await,
         Request::Read(query) => reply(read(shared, query).await),
         Request::Unseal(ids) => reply(unseal(shared, &ids).await),
         Request::WaitForJob(id) => reply(wait_for_job(shared, &id).await),
@@ -50,6 +53,19 @@ pub async fn answer(shared: Arc<Shared>, from: NodeId, request: Request) -> Byte
 
 fn leadership(shared: &Shared) -> Answer<Leadership> {
     Ok(shared.serving(shared.log.leadership().ok_or(NoAnswer::NotLeader)?))
+}
+
+/// A client asks up to 16 boxes if the first is slow. If their answers shared the air, none would end in time.
+async fn read_in_turn(shared: &Shared, from: NodeId, query: Read) -> Bytes {
+    let (link, turn) = (&shared.log.context.link, shared.long_read.clone().lock_owned().await);
+    let answer = reply(read(shared, query).await);
+    let airtime = |node| link.airtime(link.grid().segment_of(node), answer.len() as u64);
+    let time = if from == link.id() { Duration::ZERO } else { airtime(from).max(airtime(link.id())) * TURN_AIRTIMES };
+    tokio::spawn(async move {
+        tokio::time::sleep(time).await;
+        drop(turn);
+    });
+    answer
 }
 
 async fn read(shared: &Shared, query: Read) -> Answer<(Reply, Coded<LeaderId>)> {

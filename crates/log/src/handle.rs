@@ -28,6 +28,8 @@ use crate::{cold_start, finder, founding, quorum, reach, releases, service, supe
 
 const RETRY: Duration = Duration::from_millis(20);
 const RELEASES_WAIT_MAX: Duration = Duration::from_secs(3);
+/// A window's listings.
+const LONG_ANSWER_BYTES_PER_BOX: usize = 2_000;
 /// It leaves time for an election or two.
 const USUAL_WAIT: Duration = Duration::from_secs(10);
 
@@ -252,6 +254,13 @@ impl ReplicatedLog {
     /// Asks again, whoever leads, until there is an answer.
     pub async fn ask_leader<T: Cbor>(&self, request: &impl Message, deadline: Instant) -> Result<T> {
         self.until_answered(|leader| self.context.call(leader, Class::Control, request), deadline).await
+    }
+
+    /// The same for an answer that grows with the grid. It travels as bulk, and its usual airtime is added to the deadline.
+    pub async fn ask_leader_for_much<T: Cbor>(&self, request: &impl Message, deadline: Instant) -> Result<T> {
+        let bytes = self.context.link.grid().members.len() * LONG_ANSWER_BYTES_PER_BOX;
+        let deadline = deadline + self.context.pace.transfer_time(bytes);
+        self.until_answered(|leader| self.context.call(leader, Class::Output, request), deadline).await
     }
 
     /// The same through the segment's gatherer, for a short request that may be answered twice. Those of several boxes

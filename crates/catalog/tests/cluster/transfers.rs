@@ -1,9 +1,14 @@
 //! Entries and snapshots that take long to send.
 
-use futures::future::join_all;
-use xorcast_catalog::{Config, Role};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{join_all, select_all};
+use tokio::time::{Instant, sleep};
+use xorcast_catalog::{Catalog, Command, Config, Role, Submission};
 use xorcast_model::NodeId;
 
+use crate::collector;
 use crate::harness::*;
 
 #[tokio::test(start_paused = true)]
@@ -91,4 +96,25 @@ async fn a_few_long_entries_are_compacted_like_many_short_ones() {
     }
     wait(2).await;
     assert!(cluster.file_bytes(NodeId(0), "catalog/log") < 32 << 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_of_many_boxes_that_ask_for_a_long_input_gets_it_soon() {
+    let cluster = Cluster::with_rate(3, 8, Config::new(1, 1), 2_000_000).founded().await;
+    let (grid, lead) = (cluster.network.grid(), cluster.running[&cluster.leader()].lead().await);
+    lead.propose(collector::create_readings()).await.unwrap();
+    let files = grid.nodes().flat_map(|node| (0..120).map(move |minute| (node, minute)));
+    join_all(files.map(|(node, minute)| lead.propose(collector::deliver(&grid, node, minute)))).await;
+    let (tables, windows) = ([collector::TABLE.into()].into(), (0..120).map(collector::window_of).collect());
+    let submission = Submission { id: "job".into(), tables, windows, provisional: true, ..Submission::default() };
+    lead.propose(Command::Submit(submission)).await.unwrap();
+    // As a client does when the first box is slow.
+    let ask = |(catalog, turn): (&Catalog, u32)| {
+        let (catalog, delay) = (catalog.clone(), sleep(Duration::from_millis(200) * turn));
+        delay.then(async move |()| catalog.pinned_input("job".into(), within(60)).await).boxed()
+    };
+    let began = Instant::now();
+    let (input, ..) = select_all(cluster.running.values().rev().zip(0..16).map(ask)).await;
+    assert_eq!(input.unwrap().unwrap().files[collector::TABLE].len(), 24 * 120);
+    assert!(began.elapsed() < Duration::from_secs(4), "{:?}", began.elapsed());
 }
