@@ -38,14 +38,18 @@ With all changes, and rounds that keep layers, none of 60 further seeds failed.
 The third of those three failures had no leader for 7 s. The changes were not measured one by one.
 
 A segment of s boxes or fewer cannot have so many, so there each box needs its own. Service seed 772 showed the gap in that: a faulty box elsewhere supplied the wait of a sound one, and two faults left out a file.
-A wait for a box that is silent, or was just down, now counts only against that box. Waits are remembered for 8 s, so unnoticed faults within that time still add up as if they came at once.
+A wait for a box that is silent, or was just down, now counts only against that box.
 
 The price of the proof is that a bad uplink is found later if its segment has only s + 1 boxes or fewer, since each must show it.
 
 ## Islands
 
-An island's coordinator now asks too, and has its boxes pass over a poor segment. A leader also asks when a segment comes and goes. We expected that to mend two known issues, and it mended neither.
-An island with a lossy segment still took over 15 s for live figures. Behind an uplink that loses 88 to 92%, they still lacked a stream's rows. Why was not traced, and no gain from this part has been shown.
+An island's coordinator asks too, and has its boxes pass over a poor segment. We expected that to mend two known issues, and it mended neither.
+
+| Trouble | Cause | Change |
+|---|---|---|
+| An island with a lossy segment took over 15 s for live figures | Its first box was behind that uplink, and took 20 s to learn that the log was lost. All others waited for it | The first box of a second segment asks too. It now takes 2.3 to 4.4 s |
+| Behind an uplink that loses 88 to 92%, live figures lacked a stream's rows | The leader had its verdict, but told one box each second, and in 43 s none heard | It tells all, and one heard within a second. The verdict itself still took 36 s |
 
 ## Backlogs
 
@@ -69,3 +73,27 @@ The last file was listed at 72 s, so the rest is the processors. Waiting while t
 
 A cell's race and each task's pulls had budgets of their own, so they added up when several ran at once. One budget on each box now covers both. It was not timed by itself.
 A stage's tasks and the vault's fetches keep their own rules.
+
+## Sound segments lose polls too
+
+On [2,000 real boxes](large-grid.md) the rule above blamed sound segments 89 times. Its premise was wrong: a segment has one queue, which drops polls with the rest, and machines stall.
+The simulator had the same queue, but no stalls of a whole segment. `--hiccups` adds them, and tunnels that choke.
+
+| Option | Why not, or why |
+|---|---|
+| A longer silence before a poll counts | Not built. Any limit is a guess at the longest stall, and it slows every true verdict |
+| A shorter memory of waits | Not built. A box behind a bad uplink answers only now and then, so small segments would never be proven |
+| Remembered waits only make a suspect, and a trial at one moment proves it | Chosen. It also keeps faults that follow each other from adding up. Calls to neighbours tell a full segment from a bad uplink |
+| Patience that grows with false alarms elsewhere | Chosen too. A storm's damage stays put, and an overload's wanders |
+
+`xorcast-sim main-job --segments 12 --files 10 --hiccups 10 --cores 0.1 --faults 3% --threads 3`, one seed. The second run also has rounds that outlast their orders, and the changes were not measured apart.
+
+| | Changes of the poor set | Rounds ended | Jobs | Reduced again, MB | Final result, s |
+|---|---|---|---|---|---|
+| Before | 9 | 4 | 2 | 168 | 10.5 |
+| After | 0 | 0 | 1 | 6 | 7.2 |
+
+With `--segments 6 --boxes 8 --files 5 --file-gap 6 --hiccups 5 --cores 0.1`, two seeds of three had no verdict either way. The third went from 15 changes, 3 jobs and 44 s to 2 changes, 1 job and 6 s.
+So hiccups that follow each other closely can still have a sound segment called poor for 8 s. Before the cut-off that ends no job.
+
+The keepers were also asked about every object of the window after each round that was ended. By calculation that is 12 MB through the leader's segment on the large grid. Each is now asked about one.

@@ -42,7 +42,9 @@ pub(crate) fn serve(live: &Live) {
         live.passed_over.send_modify(|it| it.extend(segments.into_iter().map(|segment| (segment, Instant::now()))));
     });
     live.serve(async |live: Live, SetApart { is_for_segment }| {
-        live.is_set_apart.send_replace(true);
+        if !live.is_set_apart.send_replace(true) {
+            tracing::info!("this box's segment is badly joined to the others, so it gives live results of its own");
+        }
         if is_for_segment {
             live.ask_all(&live.neighbours(), &SetApart { is_for_segment: false }, TELLING_INTERVAL).count().await;
         }
@@ -52,10 +54,10 @@ pub(crate) fn serve(live: &Live) {
 impl Live {
     /// The coordinator's side. Never returns.
     pub async fn set_apart(&self, poor_segments: impl Fn() -> BTreeSet<SegmentId>) {
-        for turn in 0.. {
+        loop {
             let (grid, pause, poor) = (self.link.grid(), sleep(TELLING_INTERVAL), poor_segments());
-            let in_turn = |&segment: &_| grid.nodes_on(segment).nth(turn % grid.nodes_on(segment).count().max(1));
-            let boxes = Vec::from_iter(poor.iter().filter_map(in_turn));
+            // Most frames are lost on the way, and any box that hears of it tells its neighbours.
+            let boxes = Vec::from_iter(poor.iter().flat_map(|&segment| grid.nodes_on(segment)));
             // An island must not set apart a segment that has the log.
             if self.is_adrift() && !poor.is_empty() {
                 let (all, request) = (grid.nodes().filter(|&it| self.link.is_up(it)), cbor::encode(&PassOver(poor)));
@@ -69,6 +71,14 @@ impl Live {
             let lasts = APART_FOR.mul_f64(self.link.slowness());
             self.passed_over.send_if_modified(|it| it.extract_if(.., |_, at| at.elapsed() >= lasts).count() > 0);
         }
+    }
+
+    /// The first box may be behind a bad uplink itself, and then tell nobody. So the first of another segment looks too.
+    pub fn looks_out_for_island(&self) -> bool {
+        let (grid, me, first) = (self.link.grid(), self.link.id(), || self.first_box());
+        let second =
+            |first| grid.nodes().find(|&it| grid.segment_of(it) != grid.segment_of(first) && self.is_in_reach(it));
+        self.is_adrift() && !self.is_apart() && (first() == me || second(first()) == Some(me))
     }
 
     /// A leader never leaves its own segment out, whatever the last one said of it.

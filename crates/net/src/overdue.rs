@@ -149,6 +149,11 @@ impl Link {
         Some(answers)
     }
 
+    /// Whether this box has lately had polls to another segment go unanswered.
+    pub fn has_had_unanswered(&self) -> bool {
+        self.shared().endpoint().overdue().iter().any(|&(_, node, why)| why == Overdue::Unanswered && self.is_up(node))
+    }
+
     /// The least that a call to another segment has lately taken, if there has been any.
     pub fn round_trip(&self, segment: SegmentId) -> Option<Duration> {
         self.shared().endpoint().round_trip(segment)

@@ -46,6 +46,7 @@ pub use due::{backlog, due_commands};
 pub use needs::needed_input;
 
 use crate::basis::Basis;
+use crate::cutoff::Post;
 
 /// Those that a forecaster reads, and that late rows mostly belong to.
 const RECENT_WINDOWS: usize = 2;
@@ -112,10 +113,10 @@ impl Scheduler {
 
     /// What a box does whether it leads or not. Never returns.
     pub async fn run_on_every_box(&self) {
-        let coordinates = || {
+        let post = || {
             let leads = *self.live.catalog.leader().borrow() == Some(self.link.id());
-            (leads || (self.live.coordinates_island() && self.live.is_adrift() && !self.live.is_apart()))
-                && !self.live.briefing().schedules.is_empty()
+            let looks = (leads || self.live.looks_out_for_island()) && !self.live.briefing().schedules.is_empty();
+            looks.then_some(if leads { Post::Leader } else { Post::Island })
         };
         // A leader is never set apart. The log finds out for itself that it is badly joined, and moves the lead.
         let apart = || {
@@ -124,7 +125,7 @@ impl Scheduler {
         };
         tokio::join!(biased;
             self.run_on_islands(),
-            self.lookout.watch_segments(self.faults_max, coordinates),
+            self.lookout.watch_segments(self.faults_max, post),
             self.lookout.watch_unrest(|| self.host.least_faults_max()),
             self.live.set_apart(apart),
         );

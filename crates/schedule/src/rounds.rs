@@ -15,12 +15,14 @@ use xorcast_model::{Digest, SegmentId, Window, wire};
 use xorcast_net::Link;
 
 use crate::basis::{Basis, Input, Taken};
+use crate::cutoff::Alarm;
 use crate::pace::{Outlook, Pace};
 use crate::publisher::{Publisher, Rounds};
 use crate::turn::{Break, Turn};
 use crate::{RECENT_WINDOWS, Scheduler, sample};
 
 pub(crate) const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+const READERS_LOOK_INTERVAL: Duration = Duration::from_millis(500);
 
 struct StepDown<'a>(&'a Worker, Basis<'a>);
 
@@ -40,8 +42,19 @@ pub(crate) async fn run(scheduler: &Scheduler, basis: Basis<'_>) {
     let shift = Shift::begin(&scheduler.live, basis.schedules(scheduler));
     tokio::join!(
         run_in_turn(scheduler, basis, &shift, &scheduler.worker, 0..1),
-        run_in_turn(scheduler, basis, &shift, &background, 1..usize::MAX)
+        run_in_turn(scheduler, basis, &shift, &background, 1..usize::MAX),
+        watch_for_readers(scheduler, &shift)
     );
+}
+
+/// A bad uplink can keep files from live figures without making any work late.
+async fn watch_for_readers(scheduler: &Scheduler, shift: &Shift) {
+    loop {
+        sleep(READERS_LOOK_INTERVAL).await;
+        if shift.has_questions() && scheduler.link.has_had_unanswered() {
+            scheduler.lookout.raise(Alarm::Slow);
+        }
+    }
 }
 
 /// Schedules that take turns.

@@ -53,16 +53,13 @@ fn the_open_window_keeps_its_slots_when_segments_return_with_a_backlog() {
     (0..2).into_par_iter().for_each(|seed| assert_eq!(run(seed), None, "seed {seed}"));
 }
 
-/// With three voters, that storm stops the log.
+/// With three voters, that storm stops the log. The island's first box is behind the lossy uplink.
 #[test]
-fn known_issue_a_lossy_segment_holds_up_the_live_figures_of_its_island() {
+fn a_lossy_segment_does_not_hold_up_the_live_figures_of_its_island() {
     let mut scenario = xorcast_sim::backlog_scenario(0);
     scenario.policy.faults_max = 1;
-    let is_late = |loss| {
-        let violation = xorcast_sim::run_with_backlog_at(&scenario, loss).violation;
-        violation.is_some_and(|it| it.to_string().contains("live figures in the storm"))
-    };
-    assert_eq!([1.0, 0.8].map(is_late), [false, true]);
+    let run = |loss| xorcast_sim::run_with_backlog_at(&scenario, loss).violation;
+    [1.0, 0.8].into_par_iter().for_each(|loss| assert_eq!(run(loss), None, "{loss}"));
 }
 
 #[test]

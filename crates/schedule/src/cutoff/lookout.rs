@@ -40,6 +40,14 @@ pub(crate) enum Alarm {
     CutOff,
 }
 
+/// For whom a box looks out.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Post {
+    Leader,
+    /// A bad uplink may keep it from beginning any work, so it does not wait for that to be late.
+    Island,
+}
+
 pub struct Lookout {
     pub(super) link: Link,
     pub(super) vault: Vault,
@@ -168,19 +176,20 @@ impl Lookout {
     }
 
     /// Never returns.
-    pub(crate) async fn watch_segments(&self, faults_max: usize, coordinates: impl Fn() -> bool) {
+    pub(crate) async fn watch_segments(&self, faults_max: usize, post: impl Fn() -> Option<Post>) {
         let mut asked_at = Instant::now();
         loop {
-            let is_coordinator = coordinates();
-            sleep(if is_coordinator { LOOK_INTERVAL } else { REST }).await;
+            let post = post();
+            sleep(if post.is_some() { LOOK_INTERVAL } else { REST }).await;
             let grid = self.link.grid();
             let is_troubled = || {
-                !self.poor_segments().is_empty()
+                post == Some(Post::Island)
+                    || !self.poor_segments().is_empty()
                     || !self.unrest.lock().restless_segments(&grid, Instant::now()).is_empty()
             };
             let is_pressing = || self.is_raised(Alarm::Slow) || self.complaints.lock().has_open_case();
             let rested = asked_at.elapsed().div_f64(self.link.slowness());
-            if !is_coordinator || grid.segments().len() < 2 {
+            if post.is_none() || grid.segments().len() < 2 {
                 *self.complaints.lock() = Complaints::default();
                 self.update(|findings| (findings.poor, findings.own_if_poor) = Default::default());
             } else if rested >= self.rest(&grid) && (is_pressing() || (rested >= CALM_REST && is_troubled())) {

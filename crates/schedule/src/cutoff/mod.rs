@@ -21,8 +21,8 @@ use xorcast_catalog::File;
 use xorcast_model::{Grid, NodeId, Object, ObjectId, SegmentId};
 use xorcast_vault::{margin, may_be_readable};
 
-pub(crate) use self::lookout::Alarm;
 pub use self::lookout::Lookout;
+pub(crate) use self::lookout::{Alarm, Post};
 
 /// What the leader has found beyond the boxes' health.
 #[derive(Clone, Debug, Default, PartialEq)]

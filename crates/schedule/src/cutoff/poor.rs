@@ -96,7 +96,7 @@ impl Complaints {
         self.suspects.iter().for_each(|&it| _ = self.trials.entry(it).or_insert(vec![view.own]));
         let waits = self.waits(if is_cut_off_due { Overdue::Unfinished } else { Overdue::Unanswered }, true);
         let proven = view.proven_among(&self.suspects, &waits);
-        tracing::debug!(?suspects, ?proven, is_cut_off_due, "asked what is overdue");
+        tracing::debug!(asker = view.own.0, ?suspects, ?proven, is_cut_off_due, "asked what is overdue");
         self.proofs.note(&proven, now);
         let lasting = self.proofs.lasting(PATIENCE, now);
         let poor =
