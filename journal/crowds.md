@@ -59,6 +59,35 @@ These are 80 x 2 boxes at 20 Mbit/s, with 5 kB from each segment to one box, and
 
 By itself that takes the fourth row above from 7.6 to 4.9 s, and the fifth from 3.1 to 2.4. A lone message of 1.4 to 5.7 kB pays a round trip for it, on grids of over 21 segments at 20 Mbit/s.
 
+## On real machines
+
+With these rules, and changes to the log, the rounds and the cut-off, 2,000 boxes kept one leader through a window. The changes were not run apart.
+
+The other guess had been that the machines' tunnels lose frames. The emulators now number their bundles, and none was lost. Bundles came up to 280 ms late, and emulators stalled for up to 470 ms.
+The segment with that stall dropped 8,401 frames in those 5 s, and carried a quarter of its share for the next 15.
+
+We suspected the controller for slow wires, which might take stalls for a queue. It is not the cause: it helps. These are 2 x 25 real processes at 20 Mbit/s on a crowded machine, one run each, as payload's share of the air.
+
+| Stalls | Multicalls: with the controller; without | Sprays and pulls |
+|---|---|---|
+| None | 87% | 86% |
+| Emulators, 70 ms at a time, for 15% of the time | 71; 72% | 70; 59% |
+| The same, 200 ms at a time | 60; 70% | 37; 15% |
+
+In the simulator, boxes that stall for a quarter of the time cost at most 15%, and drop next to nothing. So it is the wire's stalls that hurt, which a real one does not have. The emulator was left as harsh as it is.
+
+## The link's processor time
+
+| | |
+|---|---|
+| An idle grid of 2 x 25 | Its links wake 1,600 times a second in all, for 64 µs each. The profile is flat, so only fewer wake-ups would help. Roll calls cause under a third, by calculation |
+| A full segment at 20 Mbit/s | 3% of a core for each box |
+
+A link that sleeps for up to 6 ms between reads on a busy segment woke 40% less often, and saved 5 to 25% of that 3%. A control round trip took 3 to 6 ms longer. Not kept.
+Slower roll calls while nothing is due were not built: every box must agree on their pace, for about 12 CPU-seconds of a window's 490.
+
 ## What is left
 
-The first burst still overflows the queue: nothing stops 2,000 boxes from each sending a first frame at once. It costs a few hundred milliseconds, in which consensus loses frames too.
+- The first burst still overflows the queue: nothing stops 2,000 boxes from each sending a first frame at once. Consensus then loses frames too, and one round trip of the second row above took over a second.
+- On 40 x 25 simulated boxes, the link's own frames take 0.2 s of the busiest segment after the close: pings 194 kB, claims 180 and health 120. That is as on 20 x 25. Half of all pings only time a box's neighbours, which a prompt first answer would make needless.
+- 4 x 25 real boxes with a fortieth of a core each, and files 4 s apart, had no result after five minutes. Their air stayed three quarters full, mostly of bulk, and the links took half of the processor time. Neither one segment on one core nor the simulator showed that, and the cause is not known.
