@@ -33,7 +33,7 @@ impl Sum for Contents {
     }
 }
 
-/// What only the first list has, and what only the second has. Each name counts as often as it is listed.
+/// What only the first list has, and what only the second has. Both are sorted, and each name counts as often as it is listed.
 pub fn difference(first: &[Contents], second: &[Contents]) -> (Vec<Contents>, Vec<Contents>) {
     let (mut only_first, mut only_second) = (Vec::new(), Vec::new());
     for pair in first.iter().sorted().merge_join_by(second.iter().sorted(), |a, b| -> Ordering { a.cmp(b) }) {

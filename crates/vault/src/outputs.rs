@@ -14,7 +14,7 @@ use crate::plan::spares_wanted;
 const BLOCK_BYTES: u64 = 4 << 10;
 
 /// Spares for so small an output cost less than waiting to see whether they are needed.
-const SMALL_BYTES_MAX: u64 = 512 << 10;
+pub const SMALL_BYTES_MAX: u64 = 512 << 10;
 
 /// Beside the boxes that one multicast must reach. Some of those may have failed a moment ago, and some sync slowly.
 fn spares_beside(needed: usize, bytes: u64) -> usize {
@@ -86,6 +86,16 @@ impl Dealt {
         let means = BTreeMap::from_iter(by_segment(grid, candidates).into_iter().map(mean));
         candidates.sort_by_cached_key(|node| (means[&grid.segment_of(*node)], bytes(node)));
     }
+}
+
+/// Orders the segments for the far copies of this box's small outputs. A result's writers store theirs all at once, so no two
+/// segments have the same first choice. It is far away in the grid's list, as neighbours there may share a storm.
+pub fn turn_as_partner(grid: &Grid, writer: NodeId) -> impl Fn(NodeId) -> usize {
+    let segments = grid.segments();
+    let count = segments.len();
+    let place = move |node| grid.segment_of(node).and_then(|it| segments.binary_search(&it).ok()).unwrap_or(0);
+    let first = (place(writer) + count / 2 + 1) % count;
+    move |node| (place(node) + count - first) % count
 }
 
 /// The boxes to ask first, from the segments in the order of their first candidates. Those of one segment get one

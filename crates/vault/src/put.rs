@@ -303,16 +303,18 @@ impl Vault {
     fn choose_for_copies(&self, content: &Content, mut candidates: Vec<NodeId>) -> Option<Vec<NodeId>> {
         let (link, grid, copies) = (&self.0.link, self.0.link.grid(), content.boxes_needed);
         candidates.sort_by_cached_key(|&it| !link.keeps_pace(it));
+        let (bytes, is_near) = (content.manifest.bytes(), self.is_near());
+        let share = |node| grid.segment_of(node).and_then(|it| link.share_bits_per_second(it)).unwrap_or(0);
+        let is_thin = |node| share(node) * THIN_SHARE_DIVISOR < share(link.id());
+        let doubts = |&it: &NodeId| (link.has_been_late(it, Lateness::Costly) || !link.keeps_pace(it), is_thin(it));
         // With one far copy, to send the others away too would double the airtime.
         if content.takes_turns && outputs::far_copies(copies) > 1 {
             self.0.dealt.lock().sort(&grid, &mut candidates);
-            let share = |node| grid.segment_of(node).and_then(|it| link.share_bits_per_second(it)).unwrap_or(0);
-            let is_thin = |node| share(node) * THIN_SHARE_DIVISOR < share(link.id());
-            candidates.sort_by_cached_key(|&it| {
-                (link.has_been_late(it, Lateness::Costly) || !link.keeps_pace(it), is_thin(it))
-            });
+            candidates.sort_by_cached_key(doubts);
+        } else if !content.takes_turns && content.class == Class::Output && bytes <= outputs::SMALL_BYTES_MAX {
+            let turn = outputs::turn_as_partner(&grid, link.id());
+            candidates.sort_by_cached_key(|it| (doubts(it), !is_near(*it), turn(*it)));
         }
-        let bytes = content.manifest.bytes();
         let mut targets = (candidates.len() >= copies).then(|| outputs::choose(&grid, &candidates, copies, bytes))?;
         candidates.retain(|&it| !link.has_been_late(it, Lateness::Costly) && link.keeps_pace(it));
         outputs::outlast_voters(&grid, &mut targets, &candidates, copies, |it| self.0.shelf.policy.is_voter(it));

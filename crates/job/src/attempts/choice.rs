@@ -43,7 +43,7 @@ enum Progress {
         running: Vec<(NodeId, Duration, bool)>,
         tried: Vec<NodeId>,
     },
-    /// With the time that it took.
+    /// With the time that its owner took. A stand-in's says nothing of the other owners.
     Done(Duration),
     GivenUp,
 }
@@ -147,7 +147,8 @@ impl Attempts {
     /// False if the work is no longer waited for.
     pub fn succeed(&mut self, Attempt { work, node }: Attempt, now: Duration) -> bool {
         let Progress::Open { running, .. } = &self.works[work].1 else { return false };
-        let began = running.iter().find(|it| it.0 == node).map_or(now, |it| it.1);
+        let is_owners = node == self.works[work].0.owner;
+        let began = running.iter().find(|it| it.0 == node && is_owners).map_or(now, |it| it.1);
         self.works[work].1 = Progress::Done(now - began);
         true
     }
@@ -237,6 +238,15 @@ mod tests {
         let hedge = attempts.begin(ms(201), |_| true, |node| node != NodeId(0), |_| true);
         assert_eq!(hedge, [Attempt { work: 3, node: NodeId(1) }]);
         assert!(attempts.succeed(begun[3], ms(210)) && !attempts.succeed(hedge[0], ms(300)) && attempts.is_over());
+    }
+
+    #[test]
+    fn a_stand_in_that_took_long_excuses_no_owner() {
+        let (mut attempts, begun) = four_shares(true);
+        attempts.fail(begun[0]);
+        let stand_in = attempts.begin(ms(0), |_| true, |_| true, |_| true)[0];
+        assert!(begun[1..3].iter().all(|&it| attempts.succeed(it, ms(100))) && attempts.succeed(stand_in, ms(200)));
+        assert_eq!(attempts.late(ms(201)), [NodeId(3)]);
     }
 
     #[test]

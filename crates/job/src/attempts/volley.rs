@@ -5,6 +5,9 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
+/// So many may be faulty among any number.
+const FEW: usize = 2;
+
 pub struct Volley {
     size: usize,
     unanswered: watch::Sender<usize>,
@@ -22,7 +25,7 @@ impl Volley {
 
     /// Resolves once a few lag well behind the rest, and `least` has passed. Until then pings would only delay the answers.
     pub async fn until_few_lag(&self, least: Duration) {
-        _ = self.unanswered.subscribe().wait_for(|&it| it <= (self.size / 4).max(1)).await.map(drop);
+        _ = self.unanswered.subscribe().wait_for(|&it| it <= FEW.max(self.size / 4)).await.map(drop);
         sleep(self.began.elapsed() / 4).await;
         sleep_until(self.began + least).await;
     }

@@ -53,6 +53,17 @@ async fn one_leaders_results_are_shared_by_all_boxes_and_cross_its_segment_twice
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_parts_of_writers_on_different_segments_go_to_different_segments() {
+    let cluster = Cluster::start(8, 13, 12, 3).await;
+    let far_segments = async |segment: usize| {
+        let object = cluster.vaults[13 * segment].put(chunks(1, 10), Purpose::Output).await.unwrap();
+        Vec::from_iter(keepers(&object).into_iter().map(|it| it / 13).dedup().filter(|&it| it != segment))
+    };
+    let far = join_all((0..8).map(far_segments)).await.concat();
+    assert!(far.len() == 8 && far.iter().all_unique(), "{far:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn tasks_that_all_store_outputs_on_a_thin_link_send_few_further_copies() {
     let mut ratios = Vec::new();
     for lost in [&[][..], &[9, 20, 32, 37, 44, 46]] {

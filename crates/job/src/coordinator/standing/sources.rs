@@ -50,7 +50,9 @@ impl Sources {
         let beyond = |(segment, entries): (&SegmentId, &Manifest)| {
             let (lost, new) = difference(told.get(segment).map_or(&[], |it| it), &names_of(entries));
             gone += lost.len();
-            (*segment, take_all(&mut entries.clone(), &new, Entry::contents).unwrap_or_default())
+            let is_new = |entry: &&Entry| new.binary_search(&entry.contents()).is_ok();
+            let mut candidates = Vec::from_iter(entries.iter().filter(is_new).cloned());
+            (*segment, take_all(&mut candidates, &new, Entry::contents).unwrap_or_default())
         };
         (Self(self.0.iter().map(beyond).collect()), gone)
     }

@@ -55,6 +55,10 @@ impl Hearing {
         self.closes_at.is_some_and(|at| Instant::now() + EARLINESS_MAX < at)
     }
 
+    pub fn has_closed(&self) -> bool {
+        self.closes_at.is_some() && !self.is_open()
+    }
+
     pub fn note(&mut self, input: u16, &Broadcast { origin, object, .. }: &Broadcast<'_>) {
         self.origins.insert(origin, Instant::now());
         let mut entry = Entry { input, object: object.clone(), lacking: 0 };

@@ -16,7 +16,7 @@ use itertools::Itertools;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use xorcast_model::{JobError, NodeId, SegmentId};
-use xorcast_net::Class;
+use xorcast_net::{Class, Link};
 
 use super::layers::{Layering, Layerings, OwnLayer};
 use super::parcels::Parcel;
@@ -31,6 +31,8 @@ use crate::worker::imports::until_most_have;
 
 /// Rows that come along take their new segment's air twice. That pays where an owner's own pull would bring less than this.
 const BYTES_PER_SHARE_MAX: u64 = 2 << 10;
+/// After the close they come along if that takes no longer. Of all the owners' pulls, some would meet a faulty box.
+const CLOSING_AIRTIME_MAX: Duration = Duration::from_millis(300);
 /// Whatever was expected. It is also the limit where each owner would have to ask every box.
 const DELIVERY_BYTES_MAX: u64 = 512 << 10;
 const SEGMENTS_PER_IMPORTER: usize = 8;
@@ -77,7 +79,10 @@ pub async fn answer(worker: Arc<Shared>, request: Ask) -> Outcome<Option<Deliver
     };
     let added = Vec::from_iter(added.into_iter().dedup().filter_map(|name| standing.layerings.borrow().own(name)));
     let bytes = bytes_of_one_delivery(&added, worker.env.link.grid().nodes_on(segment).count());
-    let crew = crew.map(|crew| standing.crew(crew)).transpose()?.filter(|crew| rows_come_along(&standing, crew, bytes));
+    let crew = crew
+        .map(|crew| standing.crew(crew))
+        .transpose()?
+        .filter(|crew| rows_come_along(&worker.env.link, &standing, crew, bytes));
     let cut =
         crew.iter().flat_map(|crew| added.iter().map(|layer| rows::for_crew(&worker, &standing, layer, &crew.shares)));
     let mut rows = try_join_all(Vec::from_iter(cut)).await?;
@@ -109,10 +114,13 @@ fn expected_bytes(standing: &Standing, crew: &Crew, input_bytes: u64) -> u64 {
     (input_bytes as f64 * crew.foreign_bytes as f64 / others as f64) as u64
 }
 
-fn rows_come_along(standing: &Standing, crew: &Crew, input_bytes: u64) -> bool {
+pub fn rows_come_along(link: &Link, standing: &Standing, crew: &Crew, input_bytes: u64) -> bool {
+    let bytes = expected_bytes(standing, crew, input_bytes);
+    let from_all = bytes * (standing.charter.crews.len() as u64).saturating_sub(1);
+    let is_quicker =
+        standing.hearing.borrow().has_closed() && link.airtime(Some(crew.segment), from_all) <= CLOSING_AIRTIME_MAX;
     let worth_it = BYTES_PER_SHARE_MAX * crew.shares.len() as u64;
-    expected_bytes(standing, crew, input_bytes)
-        <= if standing.charter.maps_once { DELIVERY_BYTES_MAX } else { worth_it }
+    bytes <= if standing.charter.maps_once || is_quicker { DELIVERY_BYTES_MAX } else { worth_it }
 }
 
 /// The layers of a segment's input. If this box has missed them, it asks.
@@ -184,7 +192,7 @@ pub async fn import(
         known.latest(own).1.last().and_then(|&name| known.own(name)).map_or(0, |it| it.bytes)
     };
     let bytes = expected_bytes(standing, shares, own_bytes * wanted.len() as u64);
-    let airtime = link.airtime(Some(own), if rows_come_along(standing, shares, own_bytes) { bytes } else { 0 });
+    let airtime = link.airtime(Some(own), if rows_come_along(link, standing, shares, own_bytes) { bytes } else { 0 });
     // The last boxes are the delegates, and the first are the likeliest to be voters.
     let mut members = Vec::from_iter(link.grid().nodes_on(own));
     members.rotate_right(1);

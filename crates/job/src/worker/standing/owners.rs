@@ -16,7 +16,7 @@ use crate::worker::Shared;
 
 /// A job's stand-in costs a little air that is idle by then. A round has time, and a stand-in that must reduce a share whole
 /// needs all its rows.
-const JOB_TOLERANCE: Tolerance = Tolerance { factor: 1.5, grace: Duration::from_millis(100) };
+const JOB_TOLERANCE: Tolerance = Tolerance { factor: 1.5, grace: Duration::from_millis(50) };
 const ROUND_TOLERANCE: Tolerance = Tolerance { factor: 3.0, grace: Duration::from_secs(1) };
 /// Of all the crew's shares together.
 const RESULT_BYTES_MAX: usize = 24 << 20;

@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use xorcast_model::engine::{Slots, TokenRange};
 use xorcast_model::{Blob, NodeId, SegmentId};
 
-use super::exchange::PATIENCE;
+use super::exchange::{PATIENCE, rows_come_along};
 use super::layers::OwnLayer;
 use super::parcels::{Parcel, Rows};
 use super::state::Standing;
@@ -110,13 +110,15 @@ impl Taker<'_> {
         Ok(taken.into_iter().flatten().collect())
     }
 
-    /// Of what the whole crew takes from other segments, if their newest layers are like this segment's.
+    /// Of what the whole crew pulls from other segments, if their newest layers are like this segment's.
     fn crew_airtime(&self) -> Outcome<Duration> {
         let (crew, own, known) =
             (self.standing.crew(self.share.crew)?, self.worker.segment()?, self.standing.layerings.borrow());
         let newest = known.latest(own).1.last().and_then(|&name| known.own(name)).map_or(0, |it| it.bytes);
         let bytes = newest as f64 * crew.foreign_bytes as f64 / crew.input_bytes.max(newest).max(1) as f64;
-        Ok(self.worker.env.link.airtime(Some(own), 2 * bytes as u64))
+        let link = &self.worker.env.link;
+        let pulled_bytes = if rows_come_along(link, self.standing, crew, newest) { 0 } else { 2 * bytes as u64 };
+        Ok(link.airtime(Some(own), pulled_bytes))
     }
 
     async fn gather(&self, name: Contents, stage: &Arc<StageState>, informant: NodeId) -> Outcome<Taken> {
