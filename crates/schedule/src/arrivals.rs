@@ -3,11 +3,15 @@
 //! All of this is guesswork. It decides when a job starts, and never what its result is called.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use xorcast_catalog::Schedule;
 use xorcast_model::{NodeId, Window};
 use xorcast_net::Link;
+use xorcast_vault::is_storing_input;
 
 use crate::backlogs::Backlogs;
 use crate::deadline::{Deadline, grace_ms};
@@ -15,6 +19,11 @@ use crate::deadline::{Deadline, grace_ms};
 /// Files are still flowing until none has come for this many of their usual intervals, or for the next, if that is more.
 const QUIET_INTERVALS: i64 = 4;
 const QUIET_MS_MIN: i64 = 1_000;
+/// The last few files are waited for so much longer while their boxes say that they are storing them. A job without them would
+/// only hold up the final one.
+const STORING_TIME_MAX: Duration = Duration::from_secs(8);
+const STORING_ANSWER_WAIT: Duration = Duration::from_secs(1);
+const STORING_ASK_INTERVAL: Duration = Duration::from_millis(300);
 
 /// What a window that has just closed, and has no job yet, lacks from boxes that are up.
 pub(crate) struct Awaited {
@@ -33,6 +42,20 @@ struct Flow {
     arrivals: i64,
     last_arrival_unix_ms: i64,
     is_flowing: bool,
+    /// From when the flow first seems to have ended, until none of the boxes is storing anything.
+    storing: Option<AbortOnDropHandle<()>>,
+}
+
+async fn while_any_is_storing(link: Link, boxes: Vec<NodeId>) {
+    let is_storing = async |&node: &NodeId| {
+        timeout(STORING_ANSWER_WAIT.mul_f64(link.slowness()), is_storing_input(&link, node)).await == Ok(true)
+    };
+    let asking = async {
+        while join_all(boxes.iter().map(is_storing)).await.contains(&true) {
+            sleep(STORING_ASK_INTERVAL).await;
+        }
+    };
+    _ = timeout(STORING_TIME_MAX, asking).await;
 }
 
 impl Flow {
@@ -78,6 +101,10 @@ impl Arrivals {
             let key = (window.schedule.clone(), window.window);
             let mut flow = earlier.remove(&key).unwrap_or_default();
             flow.note(window, faults_max, now_unix_ms);
+            if !flow.is_flowing && !flow.files.is_empty() && now_unix_ms >= window.grace_end_unix_ms {
+                let ask = || tokio::spawn(while_any_is_storing(link.clone(), flow.files.keys().copied().collect()));
+                flow.is_flowing = !flow.storing.get_or_insert_with(|| AbortOnDropHandle::new(ask())).is_finished();
+            }
             self.flows.insert(key, flow);
         }
         // Only the last few are watched. Pinging hundreds would take the air that their files need.
@@ -105,6 +132,11 @@ impl Arrivals {
 
 #[cfg(test)]
 mod tests {
+    use xorcast_model::{Cpu, Grid};
+    use xorcast_net::sim::Network;
+    use xorcast_store::MemoryDisk;
+    use xorcast_vault::{FlashCopies, Purpose, Vault, VaultConfig};
+
     use super::*;
 
     /// When the wait ends, if each box's receipt and file come so many milliseconds after the close.
@@ -118,6 +150,39 @@ mod tests {
             now >= 3_000 && !flow.is_flowing
         };
         (0..60_000).step_by(100).find(has_ended).unwrap()
+    }
+
+    /// When the wait ends, if a receipt names a file that its box is storing for so long, and never gets listed.
+    async fn wait_ms_for_a_box(storing_ms: u64) -> i64 {
+        let (network, mut boxes) = (Network::new(Grid::uniform(1, 3), 0), Vec::new());
+        let flash_copies = FlashCopies::One;
+        let config = VaultConfig { s: 1, r: Some(2), design: None, seed: 0, memory_bytes_max: 1 << 20, flash_copies };
+        for link in (0..3).map(|node| network.attach(NodeId(node))) {
+            let vault = Vault::open(config, link.clone(), MemoryDisk::new(0).mount(), Cpu::simulated());
+            boxes.push((vault.await.unwrap(), link));
+        }
+        sleep(Duration::from_secs(10)).await;
+        let (mut hold, window, mut arrivals) = (Some(boxes[1].0.hold_puts()), Window::EARLIEST, Arrivals::default());
+        boxes[1].0.put(vec![vec![7; 500].into()], Purpose::Input { window }).await.unwrap();
+        for now in (0..).step_by(100) {
+            hold.take_if(|_| now >= storing_ms as i64);
+            let (schedule, owing) = (String::new(), [(NodeId(1), 1)].into());
+            let awaited = Awaited { schedule, window, close_unix_ms: 0, grace_end_unix_ms: 3_000, boxes: owing };
+            arrivals.note(&[awaited], &boxes[0].1, 1, now);
+            if now >= 3_000 && !arrivals.is_flowing("", window) {
+                return now;
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+        unreachable!()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_file_that_its_box_is_still_storing_prolongs_the_grace_within_a_limit() {
+        for (storing_ms, waits) in [(0, 3_000..3_200), (5_000, 5_000..5_500), (60_000, 11_000..11_200)] {
+            let waited_ms = wait_ms_for_a_box(storing_ms).await;
+            assert!(waits.contains(&waited_ms), "{storing_ms}: {waited_ms}");
+        }
     }
 
     #[test]

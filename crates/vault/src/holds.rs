@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, future, stream};
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use xorcast_model::ObjectId;
+use xorcast_model::{NodeId, ObjectId};
 use xorcast_net::{Class, Link};
 
 use crate::confirm::ROLL_CALLS_MAX;
@@ -69,6 +69,11 @@ impl Holds {
     pub fn age(&self, id: ObjectId) -> Option<Duration> {
         self.0.lock().puts.get(&id).map(|(_, began)| began.elapsed())
     }
+}
+
+/// Whether the box says that it has input on its way to the log.
+pub async fn is_storing_input(link: &Link, node: NodeId) -> bool {
+    reply::<Vec<ObjectId>>(link.call(node, HELD, Class::Control, Bytes::new()).await).is_ok_and(|it| !it.is_empty())
 }
 
 impl Vault {

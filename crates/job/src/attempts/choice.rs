@@ -12,6 +12,8 @@ const ATTEMPTS_MAX: usize = 4;
 const ENDED_QUARTERS_MIN: usize = 3;
 /// So few late owners are never taken for overload.
 const LATE_OWNERS_MIN: usize = 2;
+/// At a time, until most of the work has ended. Or one for eight pieces of work.
+const EARLY_HEDGES_MIN: usize = 3;
 
 pub struct Assignment {
     pub owner: NodeId,
@@ -105,6 +107,7 @@ impl Attempts {
         }
         let is_prompt = |node| !self.stragglers.contains(&node) && keeps_pace(node);
         let (mut loads, mut begun, are_most_late) = (self.loads(), Vec::new(), self.are_most_late(&is_up, is_prompt));
+        let mut hedges_left = self.hedges_left(&is_up);
         for work in unattended {
             let (assigned, progress) = &mut self.works[work];
             let Progress::Open { running, tried } = progress else { continue };
@@ -113,7 +116,7 @@ impl Attempts {
             let late = owner.or_else(|| running.iter().rev().map(|it| it.0).find(|&it| is_up(it)));
             let may_stand_in = self.has_stand_ins
                 && tried.iter().filter(|&&node| is_up(node)).count() < ATTEMPTS_MAX
-                && !(late.is_some() && are_most_late);
+                && !(late.is_some() && (are_most_late || hedges_left == 0));
             let stand_ins = assigned.neighbours.iter().copied().filter(|it| may_stand_in && is_free(it));
             let idlest = || {
                 let fit = stand_ins.filter(|&node| late.is_none() || is_prompt(node));
@@ -123,6 +126,7 @@ impl Attempts {
             match owner.filter(|&node| is_prompt(node)).or_else(idlest).or(owner) {
                 Some(node) => {
                     if node != assigned.owner {
+                        hedges_left -= usize::from(late.is_some());
                         *loads.entry(node).or_default() += assigned.bytes + 1;
                     }
                     running.push((node, now, is_prompt(node)));
@@ -135,6 +139,21 @@ impl Attempts {
             }
         }
         begun
+    }
+
+    /// While most of the work is open, it fills the air and the processors, and that makes sound boxes straggle too.
+    fn hedges_left(&self, is_up: impl Fn(NodeId) -> bool) -> usize {
+        let (mut open, mut hedges) = (0, 0);
+        for (assigned, progress) in &self.works {
+            let Progress::Open { running, tried } = progress else { continue };
+            let is_passed_over = !tried.is_empty() && !tried.contains(&assigned.owner) && is_up(assigned.owner);
+            open += 1;
+            hedges += (running.iter().filter(|it| is_up(it.0)).count() + usize::from(is_passed_over)).saturating_sub(1);
+        }
+        match (self.works.len() - open) * 4 >= self.works.len() * ENDED_QUARTERS_MIN {
+            true => usize::MAX,
+            false => EARLY_HEDGES_MIN.max(self.works.len() / 8).saturating_sub(hedges),
+        }
     }
 
     /// The cause is then one that a stand-in would share.
@@ -271,10 +290,22 @@ mod tests {
     #[test]
     fn late_owners_get_stand_ins_only_within_the_budget() {
         let mut attempts = whole_cell();
+        assert!((6..24).all(|work| attempts.succeed(Attempt { work, node: NodeId(work as u16) }, ms(1))));
+        (0..6).for_each(|node| attempts.hedge(NodeId(node)));
+        assert_eq!(attempts.begin(ms(1), |_| true, |_| true, |late| late.0 < 4).len(), 4);
+        assert_eq!(attempts.begin(ms(2), |_| true, |_| true, |late| late.0 < 5).len(), 1);
+        assert_eq!(attempts.begin(ms(3), |node| node != NodeId(5), |_| true, |_| false).len(), 1, "one is down");
+    }
+
+    #[test]
+    fn while_most_owners_are_at_work_only_three_have_stand_ins_at_a_time() {
+        let mut attempts = whole_cell();
         (0..12).for_each(|node| attempts.hedge(NodeId(node)));
-        assert_eq!(attempts.begin(ms(1), |_| true, |_| true, |late| late.0 < 6).len(), 6);
-        assert_eq!(attempts.begin(ms(2), |_| true, |_| true, |late| late.0 < 7).len(), 1);
-        assert_eq!(attempts.begin(ms(3), |node| node != NodeId(11), |_| true, |_| false).len(), 1, "one is down");
+        let begun = attempts.begin(ms(1), |_| true, |_| true, |_| true);
+        assert_eq!((begun.len(), attempts.begin(ms(2), |_| true, |_| true, |_| true).len()), (3, 0));
+        assert!(attempts.succeed(begun[0], ms(3)));
+        assert_eq!(attempts.begin(ms(3), |_| true, |_| true, |_| true).len(), 1);
+        assert_eq!(attempts.begin(ms(4), |node| node != NodeId(11), |_| true, |_| true).len(), 1, "one is down");
     }
 
     #[test]
