@@ -43,10 +43,10 @@ Runs are of `xorcast-sim main-job --spools`, and every answer was checked. Times
 The first row was a collapse. Each owner pinged the server of every pull that took longer than its estimate. Once the air was full that was all of them, and the pings kept it full.
 The build after it also had the first option below, which only adds stand-ins.
 
-Two changes came from [2,000 real boxes](large-grid.md), and the simulator shows neither cause:
+Two changes came from [2,000 real boxes](large-grid.md). They have unit tests, and no run was timed that has their causes:
 
 - The grace ended while 3 of 2,000 files were on their way, and the final job waited 16 s behind the provisional one. The leader now asks those boxes whether they are storing anything. To wait for every file that a receipt names would cost a window 30 s whenever a collector has lost one.
-- On one busy segment, a dozen sound owners had a stand-in. Now three have one at a time, until three quarters have answered. In a calm window those have answered before any ping is overdue, so that costs nothing.
+- On one busy segment, a dozen sound owners had a stand-in. Now three have one at a time, until three quarters have answered. In a calm window those have answered before any ping is overdue.
 
 ## What did not help
 
