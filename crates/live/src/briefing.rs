@@ -1,6 +1,6 @@
 //! What an island needs of the log. Every box keeps the newest that it has heard, on its disk too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -37,6 +37,9 @@ pub struct Briefing {
     pub settings: BTreeMap<String, Setting>,
     #[cbor(n(7), default)]
     pub history: History,
+    /// By table, the recent windows whose input has expired. Only a short retention leaves any.
+    #[cbor(n(8), default)]
+    pub expired: BTreeMap<String, BTreeSet<Window>>,
 }
 
 /// A later one is better.
@@ -108,6 +111,8 @@ impl Briefing {
             }
             let starts = first_recent(now_unix_s, *window_s).start_unix_s..=now_unix_s + i64::from(*window_s);
             let recent = starts.step_by(*window_s as usize).map(|start_unix_s| Window { start_unix_s });
+            let expired = BTreeSet::from_iter(recent.clone().filter(|&it| state.input().window(name, it).is_expired));
+            briefing.expired.extend((!expired.is_empty()).then(|| (name.clone(), expired)));
             briefing.withdrawals.insert(name.clone(), state.input().withdrawals(name, recent));
         }
         briefing

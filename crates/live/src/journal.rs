@@ -1,4 +1,4 @@
-//! Keeps the notes across a restart. Each file has those that lapse within one span of time, and goes as a whole.
+//! Keeps the notes across a restart. Each file has those that lapse within one span of time, and goes once none is kept.
 //!
 //! Nothing waits for it: a note that is lost only leaves a file out of an island's figures, whose missing shares then say so.
 
@@ -11,28 +11,41 @@ use xorcast_log::record::{self, Content};
 use xorcast_model::cbor;
 use xorcast_store::Disk;
 
-use crate::Live;
 use crate::notes::Notes;
+use crate::{Live, TIDY_INTERVAL};
 
 const FOLDER: &str = "live-notes";
 const SOURCES_FILE: &str = "live/sources";
-const SPAN_S: i64 = 1_800;
+/// Short, so that a file goes soon after its first note. The notes of one window lapse together, however long it is.
+const SPAN_S: i64 = 10;
 /// After a box's own note. The close's other writes go first, and a busy box syncs many at once.
 const SYNC_DELAY: Duration = Duration::from_secs(3);
-const TIDY_INTERVAL: Duration = Duration::from_secs(60);
+const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
+
+/// A file's name: a time by which all its notes have lapsed.
+pub(crate) type Span = i64;
+
+pub(crate) fn span_of(lapses_unix_s: i64) -> Span {
+    (lapses_unix_s / SPAN_S + 1) * SPAN_S
+}
+
+async fn files(disk: &dyn Disk) -> impl Iterator<Item = (Span, String)> {
+    let names = disk.list(FOLDER).await.unwrap_or_default().into_iter().map(|file| file.name);
+    names.filter_map(|name| Some((name[FOLDER.len() + 1..].parse().ok()?, name)))
+}
 
 pub(crate) async fn read(disk: &dyn Disk, notes: &Notes) {
     if let Ok(Content::Cbor(content)) = record::read_whole(disk, SOURCES_FILE).await {
         notes.restore_sources(cbor::decode(&content).unwrap_or_default());
     }
-    for file in disk.list(FOLDER).await.unwrap_or_default() {
-        let Ok(mut rest) = record::read_or_empty(disk, &file.name).await else { continue };
+    for (span, name) in files(disk).await {
+        let Ok(mut rest) = record::read_or_empty(disk, &name).await else { continue };
         let bytes = rest.len();
         while let Ok(Some(Content::Cbor(encoded))) = record::take(&mut rest) {
-            notes.add(encoded, false);
+            notes.add(encoded, Some(span));
         }
         if !rest.is_empty() {
-            _ = disk.keep_prefix(&file.name, (bytes - rest.len()) as u64).await;
+            _ = disk.keep_prefix(&name, (bytes - rest.len()) as u64).await;
         }
     }
 }
@@ -40,11 +53,11 @@ pub(crate) async fn read(disk: &dyn Disk, notes: &Notes) {
 pub(crate) async fn run(live: &Live) {
     let (mut unsynced, mut sync_at, mut tidied_at) = (BTreeSet::<String>::new(), None::<Instant>, Instant::now());
     loop {
-        _ = timeout(sync_at.map_or(TIDY_INTERVAL, |at| at - Instant::now()), live.notes.news.notified()).await;
+        _ = timeout(sync_at.map_or(IDLE_TIME_MAX, |at| at - Instant::now()), live.notes.news.notified()).await;
         let (unwritten, mut by_file, mut own) =
             (live.notes.take_unwritten(), BTreeMap::<_, BytesMut>::new(), Vec::new());
-        for (lapses_unix_s, origin, encoded) in unwritten.notes {
-            let name = format!("{FOLDER}/{}", (lapses_unix_s / SPAN_S + 1) * SPAN_S);
+        for (span, origin, encoded) in unwritten.notes {
+            let name = format!("{FOLDER}/{span}");
             if origin == live.link.id() {
                 own.push(encoded.clone());
                 unsynced.insert(name.clone());
@@ -68,15 +81,14 @@ pub(crate) async fn run(live: &Live) {
         }
         if tidied_at.elapsed() >= TIDY_INTERVAL {
             tidied_at = Instant::now();
-            remove_lapsed(&*live.disk, live.unix_s()).await;
+            remove_unused(&*live.disk, &live.notes).await;
         }
     }
 }
 
-async fn remove_lapsed(disk: &dyn Disk, now_unix_s: i64) {
-    for file in disk.list(FOLDER).await.unwrap_or_default() {
-        if file.name[FOLDER.len() + 1..].parse().is_ok_and(|end_unix_s: i64| end_unix_s < now_unix_s) {
-            _ = disk.remove(&file.name).await;
-        }
+async fn remove_unused(disk: &dyn Disk, notes: &Notes) {
+    let (files, used) = (files(disk).await, notes.spans());
+    for (_, name) in files.filter(|(span, _)| !used.contains(span)) {
+        _ = disk.remove(&name).await;
     }
 }

@@ -248,6 +248,8 @@ impl Live {
             sleep(TIDY_INTERVAL).await;
             let now_unix_s = self.unix_s();
             self.notes.forget_before(now_unix_s);
+            let held = self.briefing.borrow().clone();
+            self.notes.forget_expired(&held.briefing.expired, held.sealed.stamp.edition.0);
             self.heard.forget_unused();
             self.desk.forget_unused();
             let has_lapsed = |job: &_| xorcast_job::lapses_at_unix_s(*job).is_some_and(|it| it < now_unix_s);

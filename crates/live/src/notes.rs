@@ -4,7 +4,6 @@
 //! that is stored and not listed is an *offer*. Only its own box knows of that, and only while it holds the file.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -16,6 +15,7 @@ use xorcast_model::engine::TableInfo;
 use xorcast_model::{Digest, NodeId, Window, cbor};
 use xorcast_net::{Class, SPRAY_BYTES_MAX, Service};
 
+use crate::journal::{Span, span_of};
 use crate::{Live, first_recent, life_s};
 
 const SPRAY: Service = Service(100);
@@ -74,15 +74,17 @@ struct Kept {
 
 struct Listed {
     table: Box<str>,
-    windows: RangeInclusive<Window>,
+    windows: Box<[Window]>,
+    stored_after: Position,
+    span: Span,
     origin: NodeId,
     encoded: Bytes,
 }
 
 /// For the journal.
 pub(crate) struct Unwritten {
-    /// With the time when each lapses, and its box.
-    pub notes: Vec<(i64, NodeId, Bytes)>,
+    /// Each with its box.
+    pub notes: Vec<(Span, NodeId, Bytes)>,
     pub sources: Option<BTreeMap<String, BTreeSet<String>>>,
 }
 
@@ -118,10 +120,10 @@ impl Offer {
 }
 
 impl Notes {
-    /// One that is read from the journal is not `is_new`.
-    pub fn add(&self, encoded: Bytes, is_new: bool) {
-        let Ok(Note { table, parts, lapses_unix_s, .. }) = cbor::decode(&encoded) else { return };
-        let (Some((first, file)), Some((last, _))) = (parts.first(), parts.last()) else { return };
+    /// A new one was not read from any file of the journal.
+    pub fn add(&self, encoded: Bytes, read_from: Option<Span>) {
+        let Ok(Note { table, stored_after, parts, lapses_unix_s, .. }) = cbor::decode(&encoded) else { return };
+        let Some((_, File { node: origin, .. })) = parts.first() else { return };
         let (key, kept) = ((lapses_unix_s, Digest::of(&encoded)), &mut *self.kept.lock());
         if kept.listed.contains_key(&key) {
             return;
@@ -129,11 +131,12 @@ impl Notes {
         kept.bytes += encoded.len() + OVERHEAD_BYTES;
         // A slice would keep its whole datagram or file.
         let encoded = Bytes::copy_from_slice(&encoded);
-        kept.listed.insert(key, Listed { table: table.into(), windows: *first..=*last, origin: file.node, encoded });
+        let (windows, span) = (parts.iter().map(|it| it.0).collect(), read_from.unwrap_or(span_of(lapses_unix_s)));
+        kept.listed.insert(key, Listed { table: table.into(), windows, stored_after, span, origin: *origin, encoded });
         while kept.bytes > BYTES_MAX {
             kept.forget_first();
         }
-        if is_new && kept.unwritten.len() < BYTES_MAX / OVERHEAD_BYTES {
+        if read_from.is_none() && kept.unwritten.len() < BYTES_MAX / OVERHEAD_BYTES {
             kept.unwritten.push(key);
             self.news.notify_one();
         }
@@ -146,10 +149,25 @@ impl Notes {
         }
     }
 
+    /// Their packs are about to go. A file that was stored since `seen_at` may have filled its window again.
+    pub fn forget_expired(&self, expired: &BTreeMap<String, BTreeSet<Window>>, seen_at: Position) {
+        let Kept { listed, bytes, .. } = &mut *self.kept.lock();
+        for (table, windows) in expired {
+            let has_expired = |it: &Listed| {
+                *it.table == **table && it.stored_after < seen_at && it.windows.iter().all(|it| windows.contains(it))
+            };
+            listed.extract_if(.., |_, it| has_expired(it)).for_each(|(_, it)| *bytes -= it.bytes());
+        }
+    }
+
+    pub fn spans(&self) -> BTreeSet<Span> {
+        self.kept.lock().listed.values().map(|it| it.span).collect()
+    }
+
     pub fn take_unwritten(&self) -> Unwritten {
         let Kept { listed, unwritten, sources, are_sources_unwritten, .. } = &mut *self.kept.lock();
         let notes =
-            unwritten.drain(..).filter_map(|key| listed.get(&key).map(|it| (key.0, it.origin, it.encoded.clone())));
+            unwritten.drain(..).filter_map(|key| listed.get(&key).map(|it| (it.span, it.origin, it.encoded.clone())));
         Unwritten { notes: notes.collect(), sources: std::mem::take(are_sources_unwritten).then(|| sources.clone()) }
     }
 
@@ -171,13 +189,19 @@ impl Notes {
 
 impl Kept {
     fn forget_first(&mut self) {
-        self.bytes -= self.listed.pop_first().map_or(0, |(_, it)| it.encoded.len() + OVERHEAD_BYTES);
+        self.bytes -= self.listed.pop_first().map_or(0, |(_, it)| it.bytes());
+    }
+}
+
+impl Listed {
+    fn bytes(&self) -> usize {
+        self.encoded.len() + OVERHEAD_BYTES
     }
 }
 
 pub(crate) fn serve(live: &Live) {
     let hearer = live.clone();
-    live.link.on_spray(SPRAY, move |_, encoded| hearer.notes.add(encoded, true));
+    live.link.on_spray(SPRAY, move |_, encoded| hearer.notes.add(encoded, None));
 }
 
 impl Live {
@@ -198,7 +222,7 @@ impl Live {
 
     pub fn note_listed(&self, table: &TableInfo, delivery: &Delivery) {
         if let Some(note) = Note::of(table, delivery, true, self.unix_s()) {
-            self.notes.add(cbor::encode(&note), true);
+            self.notes.add(cbor::encode(&note), None);
         }
     }
 

@@ -17,7 +17,7 @@ const NOTES_PER_CALL_MAX: usize = 256;
 pub(crate) fn serve(live: &Live) {
     let own = live.clone();
     live.link.serve(RESTORED_NOTES, move |_, request| {
-        wire::decode::<Vec<Bytes>>(&request).into_iter().flatten().for_each(|note| own.notes.add(note, true));
+        wire::decode::<Vec<Bytes>>(&request).into_iter().flatten().for_each(|note| own.notes.add(note, None));
         std::future::ready(Bytes::new())
     });
 }

@@ -1,8 +1,7 @@
 //! The encoding of messages between boxes. The link's datagram header carries its version.
 
-use std::cell::RefCell;
-
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zstd::bulk::{Compressor, Decompressor};
@@ -12,7 +11,7 @@ const INFLATED_BYTES_MAX: u64 = 256 << 20;
 /// A block of four bytes can stand for 128 KiB. A frame that states more is not given the memory.
 const RATIO_MAX: u64 = 1 << 15;
 const LEVEL: i32 = 1;
-/// A context grows with its largest input, to half a megabyte, and each thread would keep that.
+/// A context grows with its largest input, to half a megabyte, and stays so.
 const KEPT_CONTEXT_INPUT_BYTES_MAX: usize = 8 << 10;
 
 #[derive(Debug, thiserror::Error)]
@@ -53,15 +52,26 @@ pub fn decode_compressed<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malform
     decode(&inflate(bytes)?)
 }
 
-thread_local! {
-    // Making a context takes longer than a short message does, as it asks for the processor's features.
-    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(Compressor::new(LEVEL).expect("the level exists"));
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+static COMPRESSOR: Spare<Compressor<'static>> = Spare(Mutex::new(None));
+static DECOMPRESSOR: Spare<Decompressor<'static>> = Spare(Mutex::new(None));
+
+/// Making a context takes longer than a short message does, as it asks for the processor's features. But one for each
+/// thread is 0.1 MB more whenever another first meets a message. So one is kept, and nobody waits for it.
+struct Spare<T>(Mutex<Option<T>>);
+
+impl<T> Spare<T> {
+    fn lend<R>(&self, make: impl FnOnce() -> T, work: impl FnOnce(&mut T) -> R) -> R {
+        let spare = self.0.lock().take();
+        let mut context = spare.unwrap_or_else(make);
+        let outcome = work(&mut context);
+        let _other = self.0.lock().replace(context);
+        outcome
+    }
 }
 
 pub(crate) fn compress(bytes: &[u8]) -> Bytes {
     let compressed = match bytes.len() <= KEPT_CONTEXT_INPUT_BYTES_MAX {
-        true => COMPRESSOR.with_borrow_mut(|it| it.compress(bytes)),
+        true => COMPRESSOR.lend(|| Compressor::new(LEVEL).expect("the level exists"), |it| it.compress(bytes)),
         false => zstd::bulk::compress(bytes, LEVEL),
     };
     // It has room for the whole input, which whoever keeps it would keep too.
@@ -73,6 +83,7 @@ pub(crate) fn inflate(bytes: &[u8]) -> Result<Vec<u8>, Malformed> {
     let stated = zstd::zstd_safe::get_frame_content_size(bytes).ok().flatten().filter(|&it| it <= bytes_max);
     let mut inflated =
         Vec::with_capacity(stated.ok_or_else(|| Malformed::because("its size is unknown or too large"))? as usize);
-    DECOMPRESSOR.with_borrow_mut(|it| it.decompress_to_buffer(bytes, &mut inflated)).map_err(Malformed::because)?;
+    let outcome = DECOMPRESSOR.lend(Decompressor::default, |it| it.decompress_to_buffer(bytes, &mut inflated));
+    outcome.map_err(Malformed::because)?;
     Ok(inflated)
 }

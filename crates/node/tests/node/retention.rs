@@ -101,3 +101,22 @@ async fn a_window_waits_past_its_retention_for_a_source_that_owes_it() {
     site.assert_output(&site.nodes[1].result("s", Some(window(-1)), false).await.unwrap().job, 0..5).await;
     assert_eq!(site.nodes[0].windows("t", 9).await.unwrap().len(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_an_island_would_know_of_a_window_goes_when_its_input_expires() {
+    let site = Site::small().await;
+    site.deliver(0..5, -1).await;
+    site.schedule(-1).await;
+    site.propose(input::Command::SetRetention { table: "t".into(), retention_s: Some(60), by: Default::default() })
+        .await;
+    // This one waits for its last source, so it outlives its retention.
+    site.deliver(0..4, 0).await;
+    for (wait_s, windows) in [(30, 2), (180, 1)] {
+        sleep(Duration::from_secs(wait_s)).await;
+        let kept = site.nodes[0].windows("t", 10).await.unwrap();
+        assert_eq!(kept.iter().filter(|it| it.input.files > 0).count(), windows);
+        for node in &site.nodes {
+            assert_eq!(node.live.disk.list("live-notes").await.unwrap().len(), windows);
+        }
+    }
+}
