@@ -89,9 +89,9 @@ impl MemoryBudget {
         self.shrink(bytes, |_| true)
     }
 
-    /// The same, of only the copies, whose loss costs no time.
-    pub fn reclaim_copies(&self, bytes: usize) -> usize {
-        self.shrink(bytes, |kind| kind <= Cache::Copies)
+    /// The same, of only those whose loss costs no time unless a box fails.
+    pub fn reclaim_spares(&self, bytes: usize) -> usize {
+        self.shrink(bytes, |kind| kind < Cache::OwnedRows)
     }
 
     fn shrink(&self, bytes: usize, is_asked: impl Fn(Cache) -> bool) -> usize {
@@ -153,5 +153,14 @@ mod tests {
         assert!(budget.try_reserve(1).is_none());
         budget.set_full(false);
         assert!(budget.try_reserve(45).is_some());
+    }
+
+    #[test]
+    fn all_caches_but_the_owned_rows_are_spares() {
+        let budget = MemoryBudget::new(200);
+        let kinds = [Cache::OwnedRows, Cache::Overheard, Cache::MapOutput, Cache::Copies];
+        let caches = kinds.map(|kind| cache(&budget, kind));
+        assert_eq!(budget.reclaim_spares(200), 90);
+        assert_eq!(caches.map(|cache| cache.lock().len()), [3, 0, 0, 0]);
     }
 }

@@ -15,7 +15,7 @@ const HIGH_PERCENT: usize = 90;
 /// box that stopped just under the high mark would spend its time on that.
 const LOW_PERCENT: usize = 84;
 /// What work takes between two looks, and between two trims, does not shrink with the limit. So a small one is trimmed
-/// this far ahead, and keeps copies in memory only while twice as much is free.
+/// this far ahead, and keeps spare caches only while twice as much is free.
 const HEADROOM_BYTES_MIN: usize = 24 << 20;
 /// A trim holds the allocator's lock, so a box that stays high waits until there may be this much to gain.
 const GROWTH_PERCENT: usize = 3;
@@ -46,17 +46,21 @@ const STRIPES_MAX: usize = 16_384;
 const BLOCK_BYTES_MAX: libc::c_int = 4 << 20;
 /// Under a small limit.
 const SMALL_BLOCK_BYTES_MAX: libc::c_int = 1 << 20;
+#[cfg(target_env = "gnu")]
+const SMALL_HEAPS_MAX: libc::c_int = 2;
 
 /// With a heap for each thread, a box stays resident with the sum of its threads' peaks. With one for all, threads that
-/// work at once spend more time waiting for it than working.
+/// work at once spend more time waiting for it than working. A small box has no room for that sum.
 #[allow(unsafe_code)]
 #[cfg_attr(not(target_env = "gnu"), expect(unused_variables))]
-pub fn suit_to(threads: usize) {
+pub fn suit_to(threads: usize, limit_bytes: usize) {
     #[cfg(target_env = "gnu")]
     // SAFETY: these take no pointers, and glibc locks its own settings.
     unsafe {
         if threads == 1 {
             libc::mallopt(libc::M_ARENA_MAX, 1);
+        } else if limit_bytes < SMALL_LIMIT_BYTES {
+            libc::mallopt(libc::M_ARENA_MAX, SMALL_HEAPS_MAX);
         } else {
             keep_free_blocks_up_to(BLOCK_BYTES_MAX);
         }
@@ -80,7 +84,7 @@ pub fn keep_within(limit_bytes: usize, budget: MemoryBudget) -> std::io::Result<
     let [high, low, growth, watched] =
         [HIGH_PERCENT, LOW_PERCENT, GROWTH_PERCENT, WATCHED_PERCENT].map(|percent| limit_bytes / 100 * percent);
     let trims_at = high.min(limit_bytes.saturating_sub(HEADROOM_BYTES_MIN));
-    let has_room_for_copies = low.min(limit_bytes.saturating_sub(2 * HEADROOM_BYTES_MIN));
+    let has_room_for_spares = low.min(limit_bytes.saturating_sub(2 * HEADROOM_BYTES_MIN));
     let is_small = limit_bytes < SMALL_LIMIT_BYTES;
     let roomy = if is_small { limit_bytes.saturating_sub(BURST_BYTES) } else { usize::MAX };
     if is_small {
@@ -102,7 +106,7 @@ pub fn keep_within(limit_bytes: usize, budget: MemoryBudget) -> std::io::Result<
             if resident().mapped_bytes >= after_unmapping.get() + UNMAPPED_BYTES_MIN {
                 unmap();
             }
-            if resident().bytes > has_room_for_copies {
+            if resident().bytes > has_room_for_spares {
                 trim();
             }
             resident().bytes
@@ -114,8 +118,8 @@ pub fn keep_within(limit_bytes: usize, budget: MemoryBudget) -> std::io::Result<
             meter::set_spare_bytes(high.saturating_sub(found.saturating_sub(budget.used_bytes())));
             if found >= trims_at.max(least + growth) || (budget.is_full() && relieved_at.elapsed() > FULL_INTERVAL) {
                 let (began, trimmed) = (Instant::now(), after_trim());
-                let copies = budget.reclaim_copies(trimmed.saturating_sub(has_room_for_copies));
-                let reclaimed = copies + budget.reclaim(trimmed.saturating_sub(low + copies));
+                let spares = budget.reclaim_spares(trimmed.saturating_sub(has_room_for_spares));
+                let reclaimed = spares + budget.reclaim(trimmed.saturating_sub(low + spares));
                 (least, relieved_at) = (if reclaimed > 0 { after_trim() } else { trimmed }, Instant::now());
                 budget.set_full(least >= high);
                 meter::set_memory_short(least >= high);

@@ -128,7 +128,7 @@ async fn run_node(args: NodeArgs) -> Result<()> {
     let spool_dir = args.spool_dir.unwrap_or_else(|| config.spool_dir(&name));
     let cores = host::cores();
     let threads = args.threads.map(usize::from).or(config.node.threads).unwrap_or(cores.min(DEFAULT_THREADS_MAX));
-    heap::suit_to(threads);
+    heap::suit_to(threads, config.node.memory_mib << 20);
     xorcast_model::precedence::enrol(0);
     let resources = resources(config.node.memory_mib << 20, &data_dir)?;
     heap::keep_within(config.node.memory_mib << 20, resources.scratch.budget().clone())?;
