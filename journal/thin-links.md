@@ -102,3 +102,28 @@ In the simulator half of that control is the leader's calls to its 24 voters.
 
 **Wrong guess: that the log's batches were too small.** With batches two to six times as far apart, the simulated window took 36 to 55 s against 30, and the log made more calls. Those files were pushed, which takes reads.
 Files from a spool take none, and were not tried so.
+
+## What is above the floor
+
+These are real processes of 6089583b, at the true pace with windows of 2 or 3 minutes and 430,000 meters on the mean segment. The machine's load was 130 to 560, which changes the times more than the air.
+Each row has another seed, and at 5 Mbit/s the busier segment had half as many rows again.
+
+| Grid, Mbit/s, faults | To the result, s | Aim | Air after the close: files | Control | Other cells' rows and stand-ins |
+|---|---|---|---|---|---|
+| 1 x 25, 1, none | 28.7, 28.8 | 28 | 18.2 | 8.1 | 0 |
+| 2 x 25, 1, none | 80, 43. The run was stopped, so these answers were not checked | 28 | | | |
+| 2 x 25, 2, none | 18.7, 17.8, 19.2 | 14 | 8.9 | 5.6 | 2.0 |
+| 2 x 25, 5, six | 10.6, 11.3, 11.6 | 6 | 5.9 | 2.5 | 1.5 |
+
+All aims are missed. The air is busy for nine tenths of the wait, and **control is 1.0 to 1.6 MB after the close, whatever the share.** `xorcast-sim main-job --segments 1 --files 3 --file-gap 60 --windows 2 --mbit 1 --spools` names it:
+
+| Control after the close | Seconds at 1 Mbit/s | What would shrink it. None was built |
+|---|---|---|
+| The log's entries and heartbeats, in 1,735 calls to 24 voters | 4.0 | One multicast for the leader's own segment |
+| Claims of slots | 1.4 | Longer slots |
+| The audit of each file's packs | 0.8 | |
+| Roll calls and pings | 0.9 | |
+| All else | 2.2 | |
+
+Two segments at 1 Mbit/s fall off a cliff that one does not. A round began on the first small file, and waited 17 to 26 s behind the others. The next took 52 to 62 s, and no further one ended before the close.
+So the job had two minutes' rows to exchange, which took 13 and 45 s.
