@@ -16,7 +16,7 @@ One walk, `node/src/warnings/evidence.rs`, goes through the chain for both. Each
 | Which times does the query use? | Each scan's times, and each list of constants, are a variable. Every filter and join condition on those alone is tried on all candidates, and strikes out those that never pass. What is not understood passes |
 | Which keys are short there? | A ledger has each used result's count by key. Results never change, so each is read once, mostly from the box's own history |
 | Has the weather a hole? | A query lists the times that have values, in the very files that the job pinned. The shortest step between times says what is due |
-| Did the key fail the alert's test, or never reach it? | The alert's query runs again on one box, with each test of readings `x` replaced by `x IS NOT NULL` |
+| Did the key fail the alert's test, or never reach it? | The alert's query runs again on one box, with each test of readings `x` replaced by `x IS NOT NULL`. Keys with a row where it is NULL are taken away. A join that could drop just some of a key's rows is refused |
 | Is a collector late, or dead? | What is missing now must still be missing in the window before |
 
 ## Options that were set aside
@@ -33,10 +33,24 @@ These were weighed on paper.
 | Ask `missing_share` of each earlier result | Two calls to the log and up to 13 outputs each, which an island cannot make. The column is also null for a backfill |
 | Hold a late collector's keys until the deadline | One that is later still would clear and raise them again |
 
+## With a dozen boxes dead
+
+Two honest nulls of `missing_share` held every warning. The column stays as it is, and a warning looks closer.
+
+| The share is null because | For a warning |
+|---|---|
+| A silent box may have got a collector | If it had none when it last answered, it is left out. Meters that moved to it lower their keys' counts, and new ones are as unseen as any meter that was never heard |
+| A lookup table that is joined by time may have moved meters | If the query only compares the table's dates with the readings' times, the dates are looked up. Keys whose rows neither begin nor end between the compared results have their plain shares |
+
+An island does neither, and nor does a roll-up that counts.
+
 ## A wrong guess
 
 It first seemed enough that a query's filter drops a short row. But in a forecast that joins by time, the step then vanishes, and its overload with it.
 And the shipped recipe works out a share of its own, so no filter could be evaluated for it. A query is now excused only if it tests the share, pools what passes, and does not join it by time.
+
+An independent tester (a model) then found that such a query drops all its history on an island, where the shares are NULL: a forecast fell from 200 to 50, and its warning was cleared.
+There it must now ask whether a share is NULL, and its filters, tried with NULL, must strike out no time.
 
 ## What it cannot see
 

@@ -1,12 +1,18 @@
 """Has a local cluster warn the real Alertmanager and Mosquitto, under faults. Usage: receivers_check.py PATH_TO_XORCAST"""
 
+import contextlib
 import datetime as dt
 import getpass
 import hashlib
 import json
 import os
+import re
+import select
 import shutil
 import signal
+import socket
+import socketserver
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -54,6 +60,7 @@ SQL = {
     " FROM results.load l JOIN ratings r USING (feeder), weather WHERE ts = window_end() GROUP BY 1",
     "solar": f"CREATE TABLE solar (ts TIMESTAMP, kw INTEGER) WITH (window_seconds = {WINDOW_S})",
     "recent": "SELECT feeder, min(kw) AS kw FROM results.load GROUP BY 1 HAVING min(kw) > 10",
+    "sifted": "SELECT feeder, min(kw) AS kw FROM results.load WHERE missing_share < 0.6 GROUP BY 1 HAVING min(kw) > 10",
     "both": "SELECT feeder, sum(kw) + coalesce((SELECT sum(kw) FROM solar), 0) > 10 AS is_over, count(kw) AS n FROM readings GROUP BY 1",
     "direct": "SELECT feeder, sum(kw) > 10 AS is_over, count(kw) AS n FROM readings GROUP BY 1",
 }
@@ -144,6 +151,46 @@ class Webhook(BaseHTTPRequestHandler):
 
     def log_message(self, *_: object) -> None:
         pass
+
+
+class Gate(socketserver.ThreadingTCPServer):
+    """Passes TLS connections on to a port, but for those of one box."""
+
+    daemon_threads, block_on_close = True, False
+
+    def __init__(self, port: int, barred_box: str) -> None:
+        super().__init__(("127.0.0.1", 0), socketserver.BaseRequestHandler)
+        self.port, self.barred_box, self.refusals = port, barred_box, 0
+        self.tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        self.tls.load_cert_chain(ROOT / "gate.crt", ROOT / "gate.key")
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def finish_request(self, request: Any, client_address: Any) -> None:
+        owner = ["ss", "-Htnp", f"sport = :{client_address[1]}"]
+        pids = re.findall(r"pid=(\d+)", subprocess.check_output(owner, text=True))
+        if any(
+            self.barred_box in Path(f"/proc/{it}/cmdline").read_text() for it in pids
+        ):
+            self.refusals += 1
+            return
+        with (
+            contextlib.suppress(OSError),
+            self.tls.wrap_socket(request, server_side=True) as outer,
+            socket.create_connection(("127.0.0.1", self.port)) as inner,
+        ):
+            while True:
+                ready = select.select([outer, inner], [], [])[0][0]
+                if not (data := ready.recv(1 << 16)):
+                    return
+                (inner if ready is outer else outer).sendall(data)
+
+
+def make_certificates() -> None:
+    new = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
+    signed = "-CA ca.crt -CAkey ca.key -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
+    for name, more in [("ca", ""), ("gate", signed)]:
+        command = f"{new} -subj /CN={name} -keyout {name}.key -out {name}.crt {more}"
+        subprocess.run(command.split(), cwd=ROOT, check=True, capture_output=True)
 
 
 def start(name: str, *command: str) -> None:
@@ -536,6 +583,7 @@ class Warnings(unittest.TestCase):
         xorcast("load --table solar solar.csv")
         for name, options in [
             ("recent", f"--lookback {2 * WINDOW_S}"),
+            ("sifted", f"--lookback {6 * WINDOW_S}"),
             (
                 "both",
                 "--lookback 0 --lookahead 0 --when is_over --key feeder --count n",
@@ -557,12 +605,37 @@ class Warnings(unittest.TestCase):
                 for it in found["firing"]
             )
 
+        eventually(lambda: all(says(it, "") for it in ["recent", "sifted", "both"]))
         loads[own] = SHORT
         eventually(lambda: says("recent", "lacks 50.00%"))
         loads[own] = FINE
         eventually(lambda: says("recent", "looks back on"))
-        eventually(lambda: at_alertmanager() == [("both", own)])
+        eventually(lambda: at_alertmanager() == [("both", own), ("sifted", own)])
+        self.assertTrue(says("sifted", "reads missing_share"))
         self.assertTrue(says("both", "may lack input"))
+
+    def test_other_boxes_send_over_tls_for_a_leader_that_is_barred(self) -> None:
+        make_certificates()
+        gates = [Gate(it, node(leader())["name"]) for it in (9093, BROKER_PORT)]
+        for gate, name, plain, secure in [
+            (gates[0], "room --label site=1", ALERTMANAGER, "https://127.0.0.1:{}"),
+            (
+                gates[1],
+                "scada",
+                "mqtt://grid@127.0.0.1/site/1",
+                "mqtts://grid@127.0.0.1:{}/site/1",
+            ),
+        ]:
+            command = f"warning set-receiver --name {name} --url"
+            xorcast(f"{command} {secure.format(gate.server_address[1])} --ca ca.crt")
+            self.addCleanup(xorcast, f"{command} {plain}")
+        loads[SOUTH] = OVER
+        until_firing(SOUTH)
+        time.sleep(2)
+        loads[SOUTH] = FINE
+        until_firing()
+        self.assert_changes(SOUTH, True, False)
+        self.assertTrue(all(it.refusals for it in gates))
 
     def test_bad_options_are_refused(self) -> None:
         new, receiver = (

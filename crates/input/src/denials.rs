@@ -82,6 +82,12 @@ impl Input {
         self.data(table).filter(|it| self.rules.has(Rule::DeclaredSources) && it.is_open_to_every_box())
     }
 
+    /// Whether this is the folder of a silent box that had none when it last answered.
+    pub fn was_denied(&self, table: &str, source: &Source) -> bool {
+        let facts = self.data(table).and_then(|it| it.sources.get(source));
+        facts.is_some_and(|it| it.standing == Standing::Presumed && it.denial.is_some())
+    }
+
     /// Whether every box without a folder has answered for these windows.
     pub fn has_called_the_roll(&self, table: &str, windows: impl FnOnce() -> BTreeSet<Window>) -> bool {
         let Some(data) = self.open_to_every_box(table) else { return true };

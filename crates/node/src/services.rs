@@ -19,6 +19,7 @@ pub const STAGED: Service = Service(121);
 // 120 and 122 to 124 are those of streams, and 125 carries rosters.
 pub const ADMIT_QUERY: Service = Service(150);
 pub const WARNINGS: Service = Service(158);
+pub const WARNING_ERRANDS: Service = Service(159);
 pub const STEWARD: Service = Service(160);
 pub const WRITE_OFF: Service = Service(161);
 // 162 is that of restored notes, and 163 and 164 are the vault's.

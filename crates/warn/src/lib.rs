@@ -29,7 +29,7 @@ pub use census::{Calendar, Census};
 pub use finding::{Figures, Finding, Shares, Sight, Witness, keys_in};
 pub use ledger::{Ledger, Look};
 pub use receiver::{Receiver, Receivers};
-pub use send::Sender;
+pub use send::{Held, Sender, connect, visit};
 pub use sentry::{Sentry, Terms};
 pub use version::Version;
 pub use view::{Notice, Place, Recollection, View};

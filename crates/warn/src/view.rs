@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use minicbor::{Decode, Encode};
 use xorcast_model::{Digest, Moment, SegmentId};
 
 use crate::sentry::Verdict;
@@ -26,15 +27,21 @@ pub enum Place {
 }
 
 /// A word to a receiver, or one that it holds.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
 pub struct Notice {
+    #[n(0)]
     pub topic: Topic,
+    #[n(1)]
     pub is_firing: bool,
     /// Names the result that raised it. A word that comes late therefore cannot end the key's next warning.
+    #[n(2)]
     pub since: String,
+    #[n(3)]
     pub version: Version,
+    #[n(4)]
     pub figures: Figures,
     /// Why newer results neither confirm nor clear it.
+    #[n(5)]
     pub unknown: Option<String>,
 }
 

@@ -1,9 +1,11 @@
 //! What the answer of a query rests on. A warning is cleared only if all of that is known.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::{Plan, Query, Result};
+use crate::Window;
 
 /// By table, every time that its rows may have or should have, in seconds since 1970.
 pub type Times = BTreeMap<String, Vec<i64>>;
@@ -22,9 +24,16 @@ pub trait Examiner: Send + Sync {
     /// One for each of `times`. What it does not understand is needed.
     fn needs(&self, query: &Query, times: &Times) -> Result<BTreeMap<String, Vec<Need>>>;
 
+    /// Whether it reads no `missing_share`, or provides for one that is NULL and keeps that row.
+    fn does_without_shares(&self, query: &Query, times: &Times) -> Result<bool>;
+
     /// Gives each value of the column `key` for which the query's tests of readings come to true or false. It lacks those
-    /// that a join drops, and those whose tests are NULL.
+    /// that a join drops, and those whose tests are NULL in any row. It refuses a join that could drop just some of a key's rows.
     fn plan_decided_keys(&self, query: &Query, key: &str) -> Result<Arc<dyn Plan>>;
+
+    /// For each lookup table with dates, SQL whose column `switched` has the keys of the rows that begin or end within `span`.
+    /// It is NULL if the table has no such column. `None` if meters may also move at other times than those dates.
+    fn switches_sql(&self, query: &Query, key: &str, span: Range<Window>) -> Result<Option<Vec<String>>>;
 
     /// SQL for the times at which a table has all the values that the query reads. Any further columns name a series, such
     /// as a weather station. `None` if the table has no times, or the query does not read it.

@@ -78,16 +78,24 @@ impl Node {
     }
 
     pub(super) async fn missing_of(&self, job: &Job) -> Result<api::Missing> {
-        let overall = |missing_share| api::Missing { missing_share, key_column: None, keys: Vec::new() };
         let (schedules, baselines) =
             try_join(self.catalog.schedules(self.deadline()), self.catalog.baselines(job.id.clone(), self.deadline()))
                 .await?;
+        let coverage = job.schedule.as_ref().and_then(|name| schedules.get(name)?.coverage.as_ref());
+        self.missing_by(job, coverage, &baselines).await
+    }
+
+    pub(crate) async fn missing_by(
+        &self,
+        job: &Job,
+        coverage: Option<&Coverage>,
+        baselines: &Baselines,
+    ) -> Result<api::Missing> {
+        let overall = |missing_share| api::Missing { missing_share, key_column: None, keys: Vec::new() };
         let missing_share = baselines.share_of_rows(job);
-        let Some(coverage) = job.schedule.as_ref().and_then(|name| schedules.get(name)?.coverage.as_ref()) else {
-            return Ok(overall(missing_share));
-        };
+        let Some(coverage) = coverage else { return Ok(overall(missing_share)) };
         if let Some(expected) = coverage.of_expected() {
-            return Ok(self.missing_as_stated(job, coverage, &expected, &baselines).await.unwrap_or(overall(None)));
+            return Ok(self.missing_as_stated(job, coverage, &expected, baselines).await.unwrap_or(overall(None)));
         }
         let peers = baselines.peers(job);
         let (moves, Peers { alike, others, .. }) = (baselines.moves(job, &peers, coverage), peers);

@@ -146,6 +146,11 @@ impl Node {
         let (columns, by) = (result_notes::forms_for_readers(&plan.result_columns, &before), self.stamp(who));
         let change = ScheduleChange::Set { name, schedule, priority, reach, columns, by };
         warnings::check_chains(&set, &all)?;
+        if set.schedule.alert.is_some() {
+            let mut query = self.query(&set.schedule.sql, format).await?;
+            self.add_result_tables(&mut query).await?;
+            self.check_alert_test(&set.schedule, query).await?;
+        }
         self.propose(Command::Schedules(change).as_of(seen)).await?;
         Ok(view(set, None))
     }

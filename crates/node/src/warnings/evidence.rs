@@ -17,7 +17,7 @@ use xorcast_archive::place_of;
 use xorcast_catalog::{Coverage, RankedSchedule, schedule_behind};
 use xorcast_live::tally;
 use xorcast_model::Window;
-use xorcast_model::engine::{self, Examiner, Need, Query, Times};
+use xorcast_model::engine::{Need, Query, Times};
 use xorcast_warn::{Census, Ledger, Look, Sight, Terms, Witness, keys_in};
 
 use super::counting;
@@ -163,37 +163,26 @@ impl Inquiry<'_> {
         Ok(place_of(&input.ground.text(self.node, &[&self.terms.key]).await?, &self.terms.key).is_some())
     }
 
-    async fn examine<T: Send + 'static>(
-        &self,
-        query: &Query,
-        look: impl FnOnce(&dyn Examiner, &Query) -> engine::Result<T> + Send + 'static,
-    ) -> Result<T> {
-        let (engine, query) = (self.node.engine.clone(), query.clone());
-        let look = move || Ok(look(engine.examiner().ok_or_else(|| Error::invalid("it has no SQL"))?, &query)?);
-        self.node.cpu.planning(look).await
-    }
-
     async fn decided_keys(&self, ground: &Ground, account: &Account) -> Result<Vec<u8>> {
-        let (key, query) = (self.terms.key.clone(), account.query()?);
-        let plan = self.examine(query, move |it, query| it.plan_decided_keys(query, &key)).await?;
-        let advice = "give a row for every key, and name the test with --when";
-        ground.run(self.node, account, plan).await.map_err(|error| match error.kind {
-            ErrorKind::Invalid => Error::invalid(format!("{error}: {advice}")),
-            _ => error,
-        })
+        let (key, query) = (self.terms.key.clone(), &account.input()?.query);
+        let plan = self.node.examine_query(query, move |it, query| it.plan_decided_keys(query, &key)).await?;
+        ground.run(self.node, account.input()?, plan).await
     }
 
-    /// For each window of each table of results. And the first hole in its forecasts.
+    /// For each window of each table of results. And the first hole in its forecasts, or in the shares that it reads.
     async fn needs(&self, ground: &Ground, account: &Account) -> Result<(BTreeMap<String, Vec<Need>>, Option<String>)> {
         let mut windows = account.results.values().flat_map(BTreeMap::keys);
         if account.forecasts.is_empty() && windows.all(|it| account.own_time.contains(it)) {
             return Ok(Default::default());
         }
-        let (query, mut censuses) = (account.query()?, BTreeMap::new());
+        let (query, mut censuses) = (&account.input()?.query, BTreeMap::new());
         for (table, calendar) in account.forecasts.clone() {
             let name = table.clone();
-            let Some(sql) = self.examine(query, move |it, query| it.census_sql(query, &name)).await? else { continue };
-            let csv = ground.run(self.node, account, self.node.plan(Query { sql, ..query.clone() }).await?).await?;
+            let Some(sql) = self.node.examine_query(query, move |it, query| it.census_sql(query, &name)).await? else {
+                continue;
+            };
+            let csv =
+                ground.run(self.node, account.input()?, self.node.plan(Query { sql, ..query.clone() }).await?).await?;
             let census = self.node.cpu.brief(move || Census::read(&csv, &calendar)).await;
             censuses
                 .insert(table.clone(), census.map_err(|reason| Error::invalid(format!("table {table:?}: {reason}")))?);
@@ -201,8 +190,17 @@ impl Inquiry<'_> {
         let starts = |inputs: &BTreeMap<Window, _>| inputs.keys().map(|it| it.start_unix_s).collect();
         let mut times = Times::from_iter(account.results.iter().map(|(table, it)| (table.clone(), starts(it))));
         times.extend(censuses.iter().map(|(table, it)| (table.clone(), it.times())));
+        // A box's copy of the history has no shares, so a test of them would drop all of it.
+        let has_copies =
+            account.results.values().flat_map(BTreeMap::values).flatten().any(|it| !it.ground.has_account());
         let asked = times.clone();
-        let needs = self.examine(query, move |it, query| it.needs(query, &asked)).await?;
+        if has_copies && !self.node.examine_query(query, move |it, query| it.does_without_shares(query, &asked)).await?
+        {
+            let reason = format!("{} reads missing_share, which is NULL in a live result's history", ground.name());
+            return Ok((BTreeMap::new(), Some(reason)));
+        }
+        let asked = times.clone();
+        let needs = self.node.examine_query(query, move |it, query| it.needs(query, &asked)).await?;
         let hole = censuses.iter().find_map(|(table, census)| {
             let is_hole = |&(&time, &need): &(&i64, &Need)| need != Need::Unused && census.lacks(time);
             let time = Window { start_unix_s: *times[table].iter().zip(&needs[table]).find(is_hole)?.0 };

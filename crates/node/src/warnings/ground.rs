@@ -1,18 +1,18 @@
 //! A result behind a finding, committed or live, and what it was made from. `evidence` judges both kinds alike.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
 use xorcast_catalog::{
-    COUNTED_BYTES_MAX, Coverage, Job, Leadership, PinnedInput, RankedSchedule, State, schedule_behind, scheduled_id,
-    window_after,
+    Baselines, COUNTED_BYTES_MAX, Coverage, Job, Leadership, PinnedInput, RankedSchedule, State, schedule_behind,
+    scheduled_id, window_after,
 };
 use xorcast_live::{Page, PageId};
-use xorcast_model::engine::{OutputFormat, Plan, Query, RESULTS_PREFIX};
+use xorcast_model::engine::{self, Examiner, KeyOrigin, OutputFormat, Plan, Query, RESULTS_PREFIX};
 use xorcast_model::{Blob, Window};
-use xorcast_warn::{Calendar, Shares};
+use xorcast_warn::{Calendar, Shares, keys_in};
 
 use crate::live::{Made, Recipe, Rows};
 use crate::small_queries::Patience;
@@ -54,8 +54,8 @@ pub(super) struct Account {
 }
 
 impl Account {
-    pub fn query(&self) -> Result<&Query> {
-        self.input.as_ref().map(|it| &it.query).ok_or_else(|| Error::invalid("its input has gone"))
+    pub fn input(&self) -> Result<&PinnedInput> {
+        self.input.as_ref().ok_or_else(|| Error::invalid("its input has gone"))
     }
 }
 
@@ -93,7 +93,11 @@ impl Ground {
 
     async fn job(&self) -> Result<Job> {
         let (name, id) = (self.name(), self.name());
-        let job = if let Self::Committed(lead, ..) = self { lead.study(move |it| it.job(&id)).await } else { None };
+        let job = if let Self::Committed(lead, ..) = self {
+            lead.study(move |it| Some(without_idle_boxes(it, it.job(&id)?))).await
+        } else {
+            None
+        };
         job.ok_or_else(|| Error::invalid(format!("{name} has gone")))
     }
 
@@ -125,18 +129,51 @@ impl Ground {
         }
     }
 
-    /// A key that should have a row and has none lacks all.
     pub async fn shares(&self, node: &Node, coverage: &Coverage) -> Result<Shares> {
-        if let Self::Live(made) = self {
-            return Ok(made.sheet.shares.clone());
+        let lead = match self {
+            Self::Committed(lead, ..) => lead,
+            Self::Live(made) => return Ok(made.sheet.shares.clone()),
+            Self::Kept(..) => return Ok(Shares::new()),
+        };
+        let (job, id) = (self.job().await?, self.name());
+        let baselines = lead.study(move |it| it.baselines(&id)).await;
+        let mut shares = node.shares_of(&job, coverage, &baselines).await?;
+        let may_be_moved = coverage.key_origin == Some(KeyOrigin::TimedLookup) && coverage.expected.is_none();
+        if may_be_moved
+            && shares.values().any(Option::is_none)
+            && let Some(switched) = self.switched_keys(node, lead, &job, &coverage.key, &baselines).await?
+            && switched.iter().all(|it| shares.contains_key(it))
+        {
+            let unmoved = Coverage { key_origin: Some(KeyOrigin::Lookup), ..coverage.clone() };
+            let unmoved = node.shares_of(&job, &unmoved, &baselines).await?;
+            shares.extend(unmoved.into_iter().filter(|it| !switched.contains(&it.0)));
         }
-        let job = self.job().await?;
-        let missing = node.missing(&job.id).await?;
-        let tally = node.tally_in_reach(&job, coverage).await.filter(|_| missing.key_column.is_some());
-        let tally = tally.ok_or_else(|| Error::unavailable(format!("the keys of {} cannot be counted", job.id)))?;
-        let shares =
-            missing.keys.into_iter().map(|it| (tally.get(&it.key).map_or(Some(1.0), |_| it.missing_share), it.key));
-        Ok(shares.map(|(share, key)| (key, share)).collect())
+        Ok(shares)
+    }
+
+    /// Those to or from which a lookup table has moved meters, between the job and the results that it is compared with.
+    async fn switched_keys(
+        &self,
+        node: &Node,
+        lead: &Leadership,
+        job: &Job,
+        key: &str,
+        baselines: &Baselines,
+    ) -> Result<Option<BTreeSet<String>>> {
+        let Some(input) = pinned_input(lead, job.id.clone()).await? else { return Ok(None) };
+        let (own, key) = (job.pin.own.clone().unwrap_or(job.span()), key.to_owned());
+        let spans = baselines.earlier.iter().flat_map(|it| [it.0.span()].into_iter().chain(it.0.pin.own.clone()));
+        let span = spans.chain([job.span()]).fold(own, |all, it| all.start.min(it.start)..all.end.max(it.end));
+        let queries = node.examine_query(&input.query, move |it, query| it.switches_sql(query, &key, span)).await?;
+        let Some(queries) = queries else { return Ok(None) };
+        let mut keys = BTreeSet::new();
+        for sql in queries {
+            let csv = self.run(node, &input, node.plan(Query { sql, ..input.query.clone() }).await?).await?;
+            let switched = node.cpu.brief(move || keys_in(&csv, "switched")).await;
+            keys.extend(switched.map_err(Error::invalid)?.into_iter().flatten());
+        }
+        // A row that names no key may have moved meters of any.
+        Ok((!keys.contains("")).then_some(keys))
     }
 
     /// Those of the window before, with all that has come for it since. They are empty if that is not known.
@@ -164,9 +201,8 @@ impl Ground {
     }
 
     /// Runs another plan over just what it read, and gives CSV.
-    pub async fn run(&self, node: &Node, account: &Account, plan: Arc<dyn Plan>) -> Result<Vec<u8>> {
-        let (mut input, read) =
-            (account.input.clone().ok_or_else(|| Error::invalid("its input has gone"))?, plan.tables());
+    pub async fn run(&self, node: &Node, input: &PinnedInput, plan: Arc<dyn Plan>) -> Result<Vec<u8>> {
+        let (mut input, read) = (input.clone(), plan.tables());
         input.query.tables.retain(|it| read.contains(&it.name));
         input.files.retain(|table, _| read.contains(table));
         let recipe = if let Self::Live(made) = self { made.recipe.as_ref() } else { None };
@@ -179,7 +215,7 @@ impl Ground {
 }
 
 async fn pinned_input(lead: &Leadership, id: String) -> Result<Option<PinnedInput>> {
-    Ok(lead.study_files(move |state| state.pinned_input(&id).ok()).await?)
+    Ok(lead.study_files(move |state| state.pinned_input(&id).ok().map(for_one_box)).await?)
 }
 
 /// One box holds each table whole.
@@ -187,6 +223,23 @@ fn for_one_box(mut input: PinnedInput) -> PinnedInput {
     input.query.tables.iter_mut().for_each(|table| table.bytes = 0);
     input.query.format = OutputFormat::Csv;
     input
+}
+
+/// A silent box keeps a result provisional, as it may have got a collector. But if it had none when it last answered, it
+/// has fed no key, and any meters that have moved to it show in their keys' counts.
+fn without_idle_boxes(state: &State, mut job: Job) -> Job {
+    let (gaps, mut idle) = (&mut job.pin.gaps, BTreeSet::new());
+    for it in &mut gaps.shortfalls {
+        idle.extend(
+            it.sources.extract_if(.., |own| state.input().was_denied(&it.table, &own.0)).flat_map(|it| it.1.via),
+        );
+    }
+    gaps.shortfalls.retain(|it| !it.sources.is_empty());
+    let owing = BTreeSet::from_iter(gaps.shortfalls.iter().flat_map(|it| &it.sources).flat_map(|it| it.1.via));
+    if !gaps.leaves_out_files() {
+        gaps.missing_boxes.retain(|it| owing.contains(it) || !idle.contains(it));
+    }
+    job
 }
 
 fn committed_account(state: &State, lead: &Leadership, job: &Job, input: Option<PinnedInput>) -> Result<Account> {
@@ -232,7 +285,7 @@ fn committed_account(state: &State, lead: &Leadership, job: &Job, input: Option<
         results,
         accepted_from,
         forecasts,
-        input: input.map(for_one_box),
+        input,
     })
 }
 
@@ -279,6 +332,26 @@ impl Node {
         let briefing = self.live.briefing();
         let tables = of.schedule.tables.iter().filter(|_| of.reach.results.is_empty());
         tables.filter(|&it| !briefing.lookups.contains_key(it)).count()
+    }
+
+    pub(super) async fn examine_query<T: Send + 'static>(
+        &self,
+        query: &Query,
+        look: impl FnOnce(&dyn Examiner, &Query) -> engine::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (engine, query) = (self.engine.clone(), query.clone());
+        let look = move || Ok(look(engine.examiner().ok_or_else(|| Error::invalid("it has no SQL"))?, &query)?);
+        self.cpu.planning(look).await
+    }
+
+    /// A key that should have a row and has none lacks all.
+    async fn shares_of(&self, job: &Job, coverage: &Coverage, baselines: &Baselines) -> Result<Shares> {
+        let missing = self.missing_by(job, Some(coverage), baselines).await?;
+        let tally = self.tally_in_reach(job, coverage).await.filter(|_| missing.key_column.is_some());
+        let tally = tally.ok_or_else(|| Error::unavailable(format!("the keys of {} cannot be counted", job.id)))?;
+        let shares =
+            missing.keys.into_iter().map(|it| (tally.get(&it.key).map_or(Some(1.0), |_| it.missing_share), it.key));
+        Ok(shares.map(|(share, key)| (key, share)).collect())
     }
 
     async fn page_of_output(&self, job: &Job) -> Result<Page> {

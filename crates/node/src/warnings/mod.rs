@@ -6,10 +6,12 @@
 //! | `watch` | The loop of the leader, or of an island's first box |
 //! | `committed`, `live` | Where each of the two gets its findings |
 //! | `ground`, `evidence` | What a result was made from, and for which keys all that is known |
+//! | `courier` | Which box visits a receiver |
 //! | `changes`, `report` | The API |
 
 mod changes;
 mod committed;
+mod courier;
 mod evidence;
 mod ground;
 mod live;
@@ -25,6 +27,7 @@ use crate::Node;
 
 pub(crate) fn start(node: &Node) {
     report::serve(node);
+    courier::serve(node);
     node.spawn(watch::run(node.clone()));
 }
 

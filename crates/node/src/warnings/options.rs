@@ -2,7 +2,7 @@
 
 use xorcast_archive::place_of;
 use xorcast_catalog::{Alert, RankedSchedule, Rule, Schedule};
-use xorcast_model::engine::OutputFormat;
+use xorcast_model::engine::{OutputFormat, Query};
 use xorcast_schedule::Deadline;
 use xorcast_warn::Terms;
 
@@ -109,6 +109,18 @@ pub(super) fn terms_of(schedule: &Schedule) -> Option<Terms> {
 }
 
 impl Node {
+    /// Without `--when`, a key's absence must show that it has passed the test.
+    pub(crate) async fn check_alert_test(&self, schedule: &Schedule, query: Query) -> Result<()> {
+        let Some(Alert { key, when: None, .. }) = schedule.alert.clone() else { return Ok(()) };
+        let plan = self.examine_query(&query, move |it, query| it.plan_decided_keys(query, &key).map(drop)).await;
+        plan.map_err(|error| {
+            Error::invalid(format!(
+                "the alert needs --when: {error}. Give a row for every key, with a LEFT JOIN and a column such as \
+                 `CASE WHEN bool_or(kw > rating) THEN true WHEN count(kw > rating) = count(*) THEN false END AS is_over`"
+            ))
+        })
+    }
+
     pub(super) fn check_has_warnings(&self) -> Result<()> {
         let refusal = || Error::new(ErrorKind::NotNow, "warnings need the upgrade to be finalized");
         self.catalog.rules().has(Rule::Warnings).then_some(()).ok_or_else(refusal)

@@ -14,6 +14,7 @@ use xorcast_model::{Digest, Moment, SegmentId, Window};
 use xorcast_warn::{Board, Place, Receiver, Receivers, Sender, Sentry, Told, View};
 
 use super::changes::open_receivers;
+use super::courier::{Courier, Errands};
 use super::options::terms_of;
 use super::{committed, live};
 use crate::{Node, api};
@@ -29,9 +30,12 @@ const SETTLING: Duration = Duration::from_secs(10);
 /// By alert.
 type Sentries = BTreeMap<String, Sentry>;
 
-/// This box's, as an island's first box and as leader.
 #[derive(Default)]
-pub(crate) struct Watches([Mutex<Weak<Watch>>; 2]);
+pub(crate) struct Watches {
+    /// This box's, as an island's first box and as leader.
+    own: [Mutex<Weak<Watch>>; 2],
+    pub(super) errands: Errands,
+}
 
 #[derive(Default)]
 struct Watch {
@@ -72,7 +76,7 @@ impl Post<'_> {
 
 impl Watches {
     pub(super) fn report(&self) -> Option<(View, Vec<api::Receiver>)> {
-        let watch = self.0.iter().find_map(|it| it.lock().upgrade())?;
+        let watch = self.own.iter().find_map(|it| it.lock().upgrade())?;
         Some((watch.view.borrow().clone()?, watch.receivers.lock().values().cloned().collect()))
     }
 }
@@ -102,7 +106,7 @@ pub(super) async fn run(node: Node) {
 
 async fn keep_watch(node: &Node, basis: Basis<'_>) {
     let watch = Arc::new(Watch::default());
-    *node.watches.0[usize::from(matches!(basis, Basis::Log(_)))].lock() = Arc::downgrade(&watch);
+    *node.watches.own[usize::from(matches!(basis, Basis::Log(_)))].lock() = Arc::downgrade(&watch);
     tokio::join!(biased; judge(node, basis, &watch), send(node, basis, &watch));
 }
 
@@ -257,18 +261,19 @@ async fn send(node: &Node, basis: Basis<'_>, watch: &Watch) {
 }
 
 async fn keep_visiting(node: &Node, basis: Basis<'_>, watch: &Watch, name: &str, receiver: &Receiver) {
-    let (mut sender, mut news) = (Sender::new(receiver.clone()), watch.view.subscribe());
+    let (mut sender, mut courier, mut news) = (Sender::default(), Courier::new(node, receiver), watch.view.subscribe());
     _ = news.wait_for(Option::is_some).await.map(drop);
     loop {
-        let view = async {
+        let (own, views) = (&mut sender, &mut news);
+        let advise = move |held| async move {
             if let Basis::Log(lead) = basis {
                 lead.confirm().await.ok()?;
             }
-            news.borrow_and_update().clone()
+            let view = views.borrow_and_update().clone()?;
+            own.advise(held, view).await
         };
-        let (visit, unix_ms) = (sender.visit(view).await, node.best_unix_ms());
-        let error = visit.as_ref().err().cloned();
-        let told = visit.ok().flatten().filter(|it| !it.warnings.is_empty());
+        let (error, unix_ms) = (courier.visit(advise).await.err(), node.best_unix_ms());
+        let told = sender.finish(error.is_none()).filter(|it| !it.warnings.is_empty());
         watch.told.lock().extend(told.map(|it| (name.to_owned(), it)));
         if let Some(status) = watch.receivers.lock().get_mut(name) {
             if let Some(error) = error.as_ref().filter(|_| status.error.is_none()) {
@@ -279,7 +284,7 @@ async fn keep_visiting(node: &Node, basis: Basis<'_>, watch: &Watch, name: &str,
         }
         if error.is_some() {
             let chance = Digest::of(&(unix_ms + i64::from(node.link.id().0)).to_le_bytes()).0[0];
-            sleep(RETRY_DELAY.mul_f64(1.0 + f64::from(chance) / 256.0)).await;
+            tokio::join!(sleep(RETRY_DELAY.mul_f64(1.0 + f64::from(chance) / 256.0)), courier.replace());
         } else {
             _ = timeout(VISIT_INTERVAL, news.changed()).await;
         }

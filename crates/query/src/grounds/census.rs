@@ -7,7 +7,7 @@ use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
 use xorcast_table::Table;
 
-use super::scanned;
+use super::{quoted, scanned};
 
 /// A series is named by the table's key, and by the text on which the query joins.
 pub fn sql(plan: &LogicalPlan, tables: &[&Table], name: &str) -> Option<String> {
@@ -23,7 +23,6 @@ pub fn sql(plan: &LogicalPlan, tables: &[&Table], name: &str) -> Option<String> 
     });
     walk.expect("the visitor never fails");
     let (fields, read) = (table.schema().fields().clone(), read?);
-    let quoted = |text: &str| format!("\"{}\"", text.replace('"', "\"\""));
     let names_series = |&place: &usize| {
         let (field, is_key) = (&fields[place], table.key().is_some_and(|it| it.columns.contains(&place)));
         (is_key && !field.data_type().is_temporal()) || (field.data_type().is_string() && joined.contains(field.name()))

@@ -1,13 +1,15 @@
 //! A key that is absent from `... JOIN ratings USING (feeder) WHERE kw > rating` may have failed the test, or may never have
-//! reached it. With `(kw > rating) IS NOT NULL` in its place, the query gives the keys that did reach it.
+//! reached it. With `(kw > rating) IS NOT NULL` in its place, the query gives the keys that did reach it. Those are
+//! taken away for which it is NULL in any row.
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Result, plan_datafusion_err};
-use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, plan_datafusion_err, plan_err};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, LogicalPlanBuilder, Operator};
 use xorcast_table::Table;
 
 use super::marks::{Marked, Marks};
+use super::tests_in;
 use crate::rewrite::columns;
 
 pub fn keys(plan: LogicalPlan, header: &mut Vec<String>, tables: &[&Table], key: &str) -> Result<LogicalPlan> {
@@ -18,29 +20,83 @@ pub fn keys(plan: LogicalPlan, header: &mut Vec<String>, tables: &[&Table], key:
         !(table.is_lookup() || field.data_type().is_temporal() || field.name().eq_ignore_ascii_case(key))
     };
     let measures = Marks { tables, is_source: &is_measure, is_generous: true };
+    check_joins(&plan, &measures, key)?;
+    let (key_type, mut undecided) = (plan.schema().field(place).data_type().clone(), Vec::new());
     let relaxed = plan.transform_up_with_subqueries(|node| {
         let read = measures.of_inputs(&node);
-        let relax = |tests: Expr| {
-            let relax = |test: Expr| if judges(&test, &measures, &read) { test.is_not_null() } else { test };
-            conjunction(split_conjunction_owned(tests).into_iter().map(relax)).unwrap_or_default()
+        let with = |outcome: fn(Expr) -> Expr| {
+            with_tests(&node, |tests| {
+                let (judging, joining): (Vec<_>, Vec<_>) =
+                    split_conjunction_owned(tests).into_iter().partition(|it| judges(it, &measures, &read));
+                conjunction(judging).and_then(|it| conjunction(joining.into_iter().chain([outcome(it)])))
+            })
         };
-        Ok(Transformed::yes(match node {
-            LogicalPlan::Filter(mut filter) => {
-                filter.predicate = relax(filter.predicate);
-                LogicalPlan::Filter(filter)
-            }
-            LogicalPlan::Join(mut join) => {
-                join.filter = join.filter.map(relax);
-                LogicalPlan::Join(join)
-            }
+        let own_key = node.schema().iter().position(|it| it.1.name() == key && *it.1.data_type() == key_type);
+        let is_inner = !matches!(&node, LogicalPlan::Join(it) if it.join_type.is_outer());
+        if let Some((rows, own_key)) =
+            with(Expr::is_null).zip(own_key).filter(|_| is_inner && node.all_out_ref_exprs().is_empty())
+        {
+            undecided.push(distinct(rows, own_key)?);
+        }
+        Ok(Transformed::yes(match (with(Expr::is_not_null), node) {
             // The worst ten are judged among all.
-            LogicalPlan::Limit(limit) if read.iter().any(|it| it.1) => limit.input.as_ref().clone(),
-            other => other,
+            (_, LogicalPlan::Limit(limit)) if read.iter().any(|it| it.1) => limit.input.as_ref().clone(),
+            (relaxed, node) => relaxed.unwrap_or(node),
         }))
     })?;
     *header = vec![key.to_owned()];
-    let column = columns(relaxed.data.schema()).swap_remove(place);
-    LogicalPlanBuilder::from(relaxed.data).project([column])?.distinct()?.build()
+    let without = |keys, (number, lost)| {
+        LogicalPlanBuilder::except(
+            keys,
+            LogicalPlanBuilder::from(lost).alias(format!("undecided{number}"))?.build()?,
+            true,
+        )
+    };
+    undecided.into_iter().enumerate().try_fold(distinct(relaxed.data, place)?, without)
+}
+
+fn distinct(rows: LogicalPlan, place: usize) -> Result<LogicalPlan> {
+    let column = columns(rows.schema()).swap_remove(place);
+    LogicalPlanBuilder::from(rows).project([column])?.distinct()?.build()
+}
+
+/// `None` if it has no tests, or `change` gives none.
+fn with_tests(node: &LogicalPlan, change: impl FnOnce(Expr) -> Option<Expr>) -> Option<LogicalPlan> {
+    match node.clone() {
+        LogicalPlan::Filter(mut filter) => {
+            filter.predicate = change(filter.predicate)?;
+            Some(LogicalPlan::Filter(filter))
+        }
+        LogicalPlan::Join(mut join) => {
+            join.filter = Some(change(join.filter?)?);
+            Some(LogicalPlan::Join(join))
+        }
+        _ => None,
+    }
+}
+
+/// A rating for each hour may lack just the hour of the overload, and the key would still come out.
+fn check_joins(plan: &LogicalPlan, measures: &Marks, key: &str) -> Result<()> {
+    let is_detail =
+        |table: &Table, place| !(table.is_lookup() || table.schema().field(place).name().eq_ignore_ascii_case(key));
+    let details = Marks { tables: measures.tables, is_source: &is_detail, is_generous: false };
+    let lookups = Marks { is_source: &|table, _| table.is_lookup(), ..details };
+    let is_outer_detail =
+        |it: &Expr| Ok(matches!(it, Expr::OuterReferenceColumn(_, it) if !it.name.eq_ignore_ascii_case(key)));
+    let walk = plan.apply_with_subqueries(|node| {
+        let [of_details, of_lookups, read] = [&details, &lookups, measures].map(|it| it.of_inputs(node));
+        for test in tests_in(node).iter().flat_map(split_conjunction).filter(|it| !judges(it, measures, &read)) {
+            if lookups.has_mark(test, &of_lookups)
+                && (details.has_mark(test, &of_details) || test.exists(is_outer_detail)?)
+            {
+                return plan_err!(
+                    "it joins a lookup table by more than {key}, so a row that lacks there would pass for no overload"
+                );
+            }
+        }
+        Ok(TreeNodeRecursion::Continue)
+    });
+    walk.map(drop)
 }
 
 /// A test that joins does not judge.

@@ -46,6 +46,9 @@ impl Marks<'_> {
             (LogicalPlan::Aggregate(it), _) if it.group_expr.len() + it.aggr_expr.len() == width => {
                 it.group_expr.iter().map(of).chain(it.aggr_expr.iter().map(|it| other || of(it))).collect()
             }
+            (LogicalPlan::Window(it), _) => {
+                read.iter().map(|it| it.1).chain(it.window_expr.iter().map(|it| other || of(it))).collect()
+            }
             (LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_), _) => {
                 (0..width).map(|place| read.iter().skip(place).step_by(width).any(|it| it.1)).collect()
             }

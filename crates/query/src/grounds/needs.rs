@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, TimestampSecondArray, UInt32Array};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, TimestampSecondArray, UInt32Array, new_null_array};
 use arrow::compute::{cast, concat_batches, take};
 use arrow::datatypes::{Field, Schema};
 use datafusion::common::DFSchema;
@@ -58,16 +58,32 @@ struct Test {
 struct Solver<'a> {
     tables: &'a [&'a Table],
     times: &'a Times,
+    /// Every `missing_share` is taken to be NULL.
+    lacks_shares: bool,
+    /// Some expression asks whether one is.
+    provides_for_null: bool,
     variables: Vec<Variable>,
     /// By name, each with its variable and its value for each candidate.
     columns: BTreeMap<String, (usize, ArrayRef)>,
     tests: Vec<Test>,
 }
 
-pub fn of(plan: &LogicalPlan, tables: &[&Table], times: &Times) -> BTreeMap<String, Vec<Need>> {
-    let mut solver = Solver { tables, times, variables: Vec::new(), columns: BTreeMap::new(), tests: Vec::new() };
+fn solved<'a>(plan: &LogicalPlan, tables: &'a [&'a Table], times: &'a Times, lacks_shares: bool) -> Solver<'a> {
+    let (variables, columns, tests) = Default::default();
+    let mut solver = Solver { tables, times, lacks_shares, provides_for_null: false, variables, columns, tests };
     solver.trace(plan);
     solver.solve();
+    solver
+}
+
+pub fn does_without_shares(plan: &LogicalPlan, tables: &[&Table], times: &Times) -> bool {
+    let [with, without] = [false, true].map(|lacks_shares| solved(plan, tables, times, lacks_shares));
+    let keeps_rows = with.variables.iter().zip(&without.variables).all(|(with, without)| with.left == without.left);
+    !with.variables.iter().any(|it| it.reads_share) || (with.provides_for_null && keeps_rows)
+}
+
+pub fn of(plan: &LogicalPlan, tables: &[&Table], times: &Times) -> BTreeMap<String, Vec<Need>> {
+    let solver = solved(plan, tables, times, false);
     // A row that is joined by its time stands for a step of a forecast, and nothing makes up for it.
     let joins = solver.tests.iter().map(|it| solver.variables_of(&it.expr)).filter(|it| it.len() > 1);
     let joined = BTreeSet::from_iter(joins.flatten());
@@ -101,7 +117,16 @@ impl Solver<'_> {
         }
         let is_share = |table: &Table, place| share_column(table) == Some(place);
         let shares = Marks { tables: self.tables, is_source: &is_share, is_generous: false };
-        let sifts = matches!(node, LogicalPlan::Filter(it) if shares.has_mark(&it.predicate, &shares.of_inputs(node)));
+        let marked = shares.of_inputs(node);
+        let sifts = matches!(node, LogicalPlan::Filter(it) if shares.has_mark(&it.predicate, &marked));
+        let asks_for_null = |part: &Expr| match part {
+            Expr::IsNull(it) | Expr::IsNotNull(it) => Ok(shares.has_mark(it, &marked)),
+            Expr::ScalarFunction(it) => {
+                Ok(["coalesce", sql::COALESCE].contains(&it.name()) && shares.has_mark(part, &marked))
+            }
+            _ => Ok(false),
+        };
+        self.provides_for_null |= node.expressions().iter().any(|it| it.exists(asks_for_null).unwrap_or(false));
         for below in &mut self.variables[first_input..] {
             below.is_sifted |= sifts && below.reads_share;
             below.is_pooled |= matches!(node, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_));
@@ -143,14 +168,19 @@ impl Solver<'_> {
         let (times, schema) = (self.times.get(table.name())?, table.schema());
         let is_time = |place| Some(place) == table.time_column();
         let starts = TimestampSecondArray::from(times.clone());
-        let values = |&place: &usize| is_time(place).then(|| cast(&starts, schema.field(place).data_type()).ok())?;
+        let is_null = |place| self.lacks_shares && share_column(table) == Some(place);
+        let values = |&place: &usize| match schema.field(place).data_type() {
+            kind if is_time(place) => cast(&starts, kind).ok(),
+            kind => is_null(place).then(|| new_null_array(kind, times.len())),
+        };
+        let values = places.iter().map(values).collect();
         let variable = Variable {
             table: Some(table.name().to_owned()),
             reads_values: places.iter().any(|&it| !is_time(it) && !schema.field(it).data_type().is_string()),
             reads_share: share_column(table).is_some_and(|it| places.contains(&it)),
             ..Variable::default()
         };
-        Some(self.add_variable(variable, times.len(), places.iter().map(values).collect()))
+        Some(self.add_variable(variable, times.len(), values))
     }
 
     fn add_variable(&mut self, new: Variable, count: usize, columns: Vec<Option<ArrayRef>>) -> Traced {

@@ -1,4 +1,5 @@
 use xorcast_model::engine::{Need, Query, QueryTable, Times};
+use xorcast_model::{OwnWindow, Window};
 
 fn query(sql: &str) -> Query {
     let table = |name: &str, rest| {
@@ -8,8 +9,13 @@ fn query(sql: &str) -> Query {
     let load = "(feeder VARCHAR, kw DOUBLE, window_start TIMESTAMP NOT NULL, provisional BOOLEAN NOT NULL,
         missing_share DOUBLE) WITH (time_column = 'window_start')";
     let weather = "(ts TIMESTAMP, station VARCHAR, sky VARCHAR, temp DOUBLE, gust DOUBLE)";
+    let topo = "(station VARCHAR, feeder VARCHAR, since TIMESTAMP, until TIMESTAMP, h BIGINT) WITH (lookup = true)";
     let sql = sql.replace("NOW", "TIMESTAMP '1970-01-01 00:00:10'").replace('§', "* INTERVAL '1 second'");
-    Query { sql, tables: vec![table("results.load", load), table("weather", weather)], ..Query::default() }
+    Query {
+        sql,
+        tables: vec![table("results.load", load), table("weather", weather), table("topo", topo)],
+        ..Query::default()
+    }
 }
 
 fn needs(sql: &str) -> [Vec<Need>; 2] {
@@ -66,6 +72,43 @@ fn a_query_answers_for_its_history_only_if_it_tests_the_share_and_pools_what_pas
         ("SELECT max(kw) FROM results.load JOIN weather ON ts = window_start WHERE missing_share = 0", Need::Used),
     ] {
         assert_eq!(needs(sql)[0][0], need, "{sql}");
+    }
+}
+
+#[test]
+fn a_query_does_without_shares_only_if_it_keeps_a_row_that_has_none() {
+    let times = Times::from([("results.load".into(), vec![0, 1])]);
+    for (test, does) in [
+        ("kw > 0", true),
+        ("missing_share <= 0.02", false),
+        ("coalesce(missing_share, 1) <= 0.02", false),
+        ("coalesce(missing_share, 0) <= 0.02", true),
+        ("missing_share IS NULL OR missing_share <= 0.02", true),
+        ("coalesce(missing_share, 1 - kw) <= 0.02", true),
+    ] {
+        let query = query(&format!("SELECT max(kw) FROM results.load WHERE {test}"));
+        assert_eq!(crate::engine().examiner().unwrap().does_without_shares(&query, &times).unwrap(), does, "{test}");
+    }
+}
+
+#[test]
+fn meters_move_only_at_a_lookups_dates_if_those_are_only_compared() {
+    let own = Window { start_unix_s: 0 }..Window { start_unix_s: 900 };
+    for (rest, is_plain) in [
+        ("weather JOIN topo USING (station) WHERE ts >= since AND (until IS NULL OR ts < until)", true),
+        ("weather JOIN topo USING (station) WHERE since <= window_start() AND until > window_start()", true),
+        ("weather JOIN topo USING (station) WHERE since <= window_start() - INTERVAL '1 hour'", false),
+        ("weather JOIN topo USING (station) WHERE ts >= since + INTERVAL '1 hour'", false),
+        ("weather JOIN topo USING (station) WHERE hour(ts) = h", false),
+        (
+            "(SELECT DISTINCT station, date_trunc('day', ts) t FROM weather) JOIN topo USING (station) WHERE t > since",
+            false,
+        ),
+    ] {
+        let sql = format!("SELECT feeder, count(*) FROM {rest} GROUP BY 1");
+        let query = Query { window: Some(OwnWindow::Between(own.clone())), ..query(&sql) };
+        let switches = crate::engine().examiner().unwrap().switches_sql(&query, "feeder", own.clone()).unwrap();
+        assert_eq!(switches.map(|it| it.len()), is_plain.then_some(1), "{sql}");
     }
 }
 

@@ -127,7 +127,7 @@ impl<'a> Chain<'a> {
 }
 
 /// Whole seconds, and whether a fraction follows.
-fn instant(value: &Expr) -> Option<(i64, bool)> {
+pub fn instant(value: &Expr) -> Option<(i64, bool)> {
     let (count, per_second) = match *value.as_literal()? {
         ScalarValue::Date32(days) => (i64::from(days?) * DAY_S, 1),
         ScalarValue::TimestampSecond(count, _) => (count?, 1),

@@ -3,6 +3,8 @@
 mod bounds;
 mod sample;
 
+pub use self::bounds::instant;
+
 use arrow::datatypes::{FieldRef, Schema};
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;

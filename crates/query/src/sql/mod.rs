@@ -71,6 +71,7 @@ use self::postgres::quotients::{self, Roundings};
 pub use arithmetic::checked;
 pub use bounds::{USUAL_ROW_BYTES_MAX, copied_constant_bytes, may_swell};
 pub use catalog::SESSION;
+pub use coalesce::NAME as COALESCE;
 pub use functions::canonical_floats;
 pub use guards::can_fail;
 pub use keys::with_copies;

@@ -11,9 +11,9 @@ use serde_json::json;
 use url::Url;
 use xorcast_model::SegmentId;
 
-use super::{ANSWER_WAIT_MAX, HELD_BYTES_MAX, aside};
+use super::{ANSWER_WAIT_MAX, HELD_BYTES_MAX, Held, aside};
 use crate::receiver::label_name;
-use crate::{Notice, Receiver, Recollection, Subject, Told, Topic, View};
+use crate::{Notice, Receiver, Subject, Topic};
 
 const SOURCE: &str = "xorcast";
 const STALE_NAME: &str = "XorcastAlertStale";
@@ -34,12 +34,10 @@ struct Status {
     uptime: String,
 }
 
-pub(super) async fn visit(
-    receiver: &Receiver,
-    url: &Url,
-    recollection: &mut Recollection,
-    view: impl Future<Output = Result<View>>,
-) -> Result<Told> {
+pub(super) async fn visit<F>(receiver: &Receiver, url: &Url, advise: impl FnOnce(Held) -> F) -> Result<()>
+where
+    F: Future<Output = Result<Vec<Notice>>>,
+{
     let client = Client::builder().redirect(redirect::Policy::none()).no_proxy();
     let mut client = client.connect_timeout(ANSWER_WAIT_MAX).read_timeout(ANSWER_WAIT_MAX);
     for certificate in Certificate::from_pem_bundle(receiver.authority.as_deref().unwrap_or_default().as_bytes())? {
@@ -56,15 +54,12 @@ pub(super) async fn visit(
         let alerts = serde_json::from_slice::<Vec<Alert>>(&listed);
         alerts.map(|all| Vec::from_iter(all.into_iter().filter_map(|it| read(it, &labels))))
     });
-    let (firing, view) = (firing.await?.context("it is not Alertmanager")?, view.await?);
-    let held = recollection.complete(&life, firing, &view);
-    let (notices, view) = aside(move || (view.notices(&held), view)).await?;
-    for notices in notices.chunks(ALERTS_PER_POST) {
+    let held = Held { life: Some(life), notices: firing.await?.context("it is not Alertmanager")? };
+    for notices in advise(held).await?.chunks(ALERTS_PER_POST) {
         let body = serde_json::to_vec(&Vec::from_iter(notices.iter().map(|it| write(it, &receiver.labels, now))))?;
         ask(client.post(&alerts).header(CONTENT_TYPE, "application/json").body(body)).await?;
-        recollection.note(notices);
     }
-    Ok(recollection.told(&view))
+    Ok(())
 }
 
 /// Also gives the time by Alertmanager's own clock. It would ignore an end that lay in its future.

@@ -12,9 +12,9 @@ use tokio::time::timeout;
 use url::Url;
 use xorcast_model::{Digest, SegmentId};
 
-use super::{ANSWER_WAIT_MAX, HELD_BYTES_MAX, aside};
+use super::{ANSWER_WAIT_MAX, HELD_BYTES_MAX, Held};
 use crate::receiver::{decoded, prefix};
-use crate::{Figures, Notice, Receiver, Subject, Topic, View};
+use crate::{Figures, Notice, Receiver, Subject, Topic};
 
 const NOT_IN_TOPICS: &AsciiSet = &CONTROLS.add(b'/').add(b'+').add(b'#').add(b'%');
 const PACKET_BYTES_MAX: usize = 4 << 20;
@@ -37,7 +37,10 @@ struct Message {
     version: String,
 }
 
-pub(super) async fn visit(receiver: &Receiver, url: &Url, view: impl Future<Output = Result<View>>) -> Result<()> {
+pub(super) async fn visit<F>(receiver: &Receiver, url: &Url, advise: impl FnOnce(Held) -> F) -> Result<()>
+where
+    F: Future<Output = Result<Vec<Notice>>>,
+{
     let prefix = prefix(url);
     let (client, mut events) = AsyncClient::new(options(receiver, url, &prefix), MESSAGES_AT_ONCE);
     events.network_options.set_tcp_nodelay(true);
@@ -62,8 +65,7 @@ pub(super) async fn visit(receiver: &Receiver, url: &Url, view: impl Future<Outp
             _ => {}
         }
     }
-    let view = view.await?;
-    let mut notices = aside(move || view.notices(&held)).await?;
+    let mut notices = advise(Held { life: None, notices: held }).await?;
     // Only a topic's last word counts.
     notices.reverse();
     notices.dedup_by(|earlier, later| earlier.topic == later.topic);
@@ -80,9 +82,13 @@ pub(super) async fn visit(receiver: &Receiver, url: &Url, view: impl Future<Outp
     Ok(())
 }
 
+pub(super) fn default_port(receiver: &Receiver) -> u16 {
+    if receiver.authority.is_some() { 8883 } else { 1883 }
+}
+
 fn options(receiver: &Receiver, url: &Url, prefix: &str) -> MqttOptions {
     let id = format!("xorcast{}", &Digest::of(prefix.as_bytes()).to_string()[..16]);
-    let port = url.port().unwrap_or(if receiver.authority.is_some() { 8883 } else { 1883 });
+    let port = url.port().unwrap_or(default_port(receiver));
     let mut options = MqttOptions::new(id, url.host_str().unwrap_or_default(), port);
     options.set_max_packet_size(PACKET_BYTES_MAX, PACKET_BYTES_MAX).set_keep_alive(KEEP_ALIVE);
     if !url.username().is_empty() {

@@ -1,5 +1,7 @@
 //! A key is clear only if everything that its answer rests on is known. The windows lie in the past, so no test waits for one.
 
+mod oracle;
+
 use serde_json::Value;
 use xorcast_model::Window;
 
@@ -61,11 +63,15 @@ impl Room {
         self.site.ok(&format!("load --cluster c --table r {}", self.readings(index, 0, meters)));
     }
 
+    fn write_receipt(&self, file: &str) {
+        let sha256 = hex::encode(ring::digest::digest(&ring::digest::SHA256, self.site.read(file).as_bytes()));
+        self.site.write("receipt", &format!("{sha256}  {file}\n"));
+    }
+
     /// With a receipt, as box `node`'s collector.
     fn push(&self, table: &str, index: i64, node: usize, meters: [Meters; 2]) {
         let (window, file) = (self.window(index), self.readings(index, node, meters));
-        let sha256 = hex::encode(ring::digest::digest(&ring::digest::SHA256, self.site.read(&file).as_bytes()));
-        self.site.write("receipt", &format!("{sha256}  {file}\n"));
+        self.write_receipt(&file);
         self.site.ok(&format!(
             "ingest --cluster c --node n00{node} --table {table} --window {window} --receipt receipt {file}"
         ));
@@ -172,6 +178,33 @@ fn a_key_that_has_lost_its_rating_is_not_cleared() {
 }
 
 #[test]
+fn a_key_is_not_cleared_if_only_some_of_its_rows_are_judged() {
+    let room = Room::new(&["ratings (feeder VARCHAR, meter BIGINT, kw BIGINT) WITH (lookup = true)"]);
+    room.look_up("ratings", "feeder,meter,kw\na,0,5\na,1,\nb,0,5\n");
+    room.set("load", "SELECT feeder, meter, sum(kw) AS kw, count(kw) AS n FROM r GROUP BY 1, 2", COUNTED);
+    for rest in [
+        "JOIN ratings r USING (feeder, meter) WHERE l.kw > r.kw",
+        ", ratings r WHERE r.feeder = l.feeder AND r.meter = hour(window_start) AND l.kw > r.kw",
+        "WHERE EXISTS (SELECT 1 FROM ratings r WHERE r.feeder = l.feeder AND r.meter = l.meter AND l.kw > r.kw)",
+    ] {
+        room.site.write("job.sql", &format!("SELECT l.feeder FROM results.load l {rest}"));
+        room.site.fails(
+            "schedule set --cluster c --name over --sql job.sql --alert feeder --lookback 0",
+            2,
+            "needs --when",
+        );
+    }
+    room.alert(
+        "SELECT feeder, max(l.kw) FROM results.load l JOIN ratings r USING (feeder) WHERE l.kw > r.kw GROUP BY 1",
+        "",
+    );
+    room.load(0, [OVER; 2]);
+    room.expect(0, BOTH);
+    room.load(1, [FINE; 2]);
+    room.expect(1, &[("a", "has no row for it")]);
+}
+
+#[test]
 fn max_missing_is_for_readings_that_stay_away_and_not_for_late_ones() {
     let room = Room::new(&[]);
     let push = |index, node, meters| room.push("r", index, node, meters);
@@ -187,17 +220,52 @@ fn max_missing_is_for_readings_that_stay_away_and_not_for_late_ones() {
     room.expect(2, &[]);
 }
 
-#[test]
-fn new_meters_elsewhere_do_not_make_up_for_a_dead_one() {
-    let room = Room::new(&["m (name VARCHAR, since TIMESTAMP) WITH (lookup = true)"]);
-    room.look_up("m", "name,since\na,2000-01-01\nb,2000-01-01\n");
-    let load = "SELECT name AS feeder, sum(kw) AS kw, count(kw) AS n FROM r JOIN m ON name = feeder AND ts >= since GROUP BY 1";
+/// `b` is what the lookup table says of that feeder's dates.
+fn room_with_dates(b: impl Fn(&Room) -> String) -> Room {
+    let room = Room::new(&["m (feeder VARCHAR, since TIMESTAMP, until TIMESTAMP) WITH (lookup = true)"]);
+    room.look_up("m", &format!("feeder,since,until\na,2000-01-01,2999-01-01\n{}", b(&room)));
+    let load = "SELECT m.feeder, sum(kw) AS kw, count(kw) AS n
+        FROM r JOIN m ON m.feeder = r.feeder AND ts >= since AND ts < until GROUP BY 1";
     room.set("load", load, &format!("{COUNTED} --lookback 0"));
     room.alert("SELECT feeder, kw FROM results.load WHERE kw > 10", "");
     room.load(0, [OVER; 2]);
     room.expect(0, BOTH);
-    room.load(1, [SHORT, &[1, 1, 1]]);
-    room.expect(1, &[("a", "of its readings")]);
+    room
+}
+
+#[test]
+fn new_meters_elsewhere_do_not_make_up_for_a_dead_one_that_may_have_moved() {
+    let room = room_with_dates(|it| format!("b,2000-01-01,{0}\nb,{0},2999-01-01\n", it.time(1)));
+    room.load(1, [&[1, 1, 1], SHORT]);
+    room.expect(1, &[("b", "cannot tell how many")]);
+}
+
+#[test]
+fn a_dead_meter_holds_only_its_own_key_if_the_lookup_table_has_moved_none() {
+    let room = room_with_dates(|_| "b,2000-01-01,2999-01-01\n".into());
+    room.load(1, [SHORT, FINE]);
+    room.expect(1, &[("a", "lacks 50.00%")]);
+}
+
+#[test]
+fn a_silent_box_that_had_no_collector_holds_no_warning() {
+    let room = Room::new(&[]);
+    let spool = room.site.path("c").join(room.site.node(0)["spool_dir"].as_str().unwrap()).join("r");
+    std::fs::create_dir_all(&spool).unwrap();
+    let deliver = |index, meters| {
+        let file = room.readings(index, 0, meters);
+        room.write_receipt(&file);
+        std::fs::rename(room.site.path(&file), spool.join(&file)).unwrap();
+        std::fs::rename(room.site.path("receipt"), spool.join(format!("{}.receipt", room.window(index)))).unwrap();
+    };
+    deliver(0, [OVER; 2]);
+    room.set("load", LOAD, COUNTED);
+    room.alert("SELECT feeder, kw FROM results.load WHERE kw > 10", "");
+    room.site.ok("schedule result --cluster c --name load --output out.csv --wait 60");
+    room.expect(0, BOTH);
+    room.site.ok("cluster fault --cluster c kill n002");
+    deliver(1, [SHORT, FINE]);
+    room.expect(1, &[("a", "lacks 50.00%")]);
 }
 
 #[test]
