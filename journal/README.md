@@ -14,7 +14,12 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 | [Layers and orders](layers-and-orders.md) | Cells keep rows and results by content, and a job is one order that any leader can repeat |
 | [Checking the layers](checking-the-layers.md) | The simulator's oracles and planted bugs for them |
 | [From the close to the client](close-to-client.md) | Each step up to the client's last byte, and what was taken off it |
-| [The large grid](large-grid.md) | 2,000 real processes still collapse: sound segments are called poor, and that ends every round |
+| [The large grid](large-grid.md) | Runs on 2,000 real processes: a collapse, its end, and where the time now goes |
+| [Crowds](crowds.md) | Why many segments together collapsed one, and how polls, repairs and pings now yield |
+| [Rounds without a barrier](rounds-without-a-barrier.md) | A segment finishes its round whatever becomes of the leader or of the others |
+| [Sparse rounds](sparse-rounds.md) | XOR gains little on a minute's files, so rounds are fewer and larger |
+| [Homes of keys](homes-of-keys.md) | Tokens forget the half hour, and keys are dealt by the last window |
+| [The roofline of the close](roofline-of-the-close.md) | The air sets the time, and what each change took off it |
 | [One cut-off](cut-off.md) | Overdue messages replace the soundings, and revisions wait for a backlog |
 | [Urgency](urgency.md) | The live window's bulk goes first, on a box and on its segment |
 | [Stalls of the link](link-stalls.md) | Its thread waited for the allocator's lock, which heavy work held |
@@ -22,6 +27,8 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 | [Quiet boxes](quiet-boxes.md) | Idle wake-ups, and trimming at 128 MiB |
 | [The program's size](program-size.md) | Each unit of compilation had its own copy of the SQL parser's derived code |
 | [Warnings](warnings.md) | They are levels with a version, kept by the log, and a sender reads before it writes |
+| [An all-clear](all-clear.md) | A key is clear only if all that its answer rests on is known, and the query's plan says what that is |
+| [The shipped forecast](forecast-recipe.md) | Each run fits ridge regressions by bands of lead times, on exact sums |
 | [Live chains](live-chains.md) | One box runs a chain, over history that every box keeps |
 | [Forecasts](forecasts.md) | What lies after the close is pinned apart, so it owes and outdates nothing |
 | [Old compressed files](old-compressed-files.md) | A box objects to a possible copy where the older rules cannot |
@@ -53,7 +60,7 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 |---|---|
 | [Gathering](gathering.md) | One box of each segment passes its files and receipts to the log, and relays reach all boxes |
 | [Manifests](manifests.md) | Seal old listings on their segments, keep fingerprints, and undo a command that misses one |
-| [The large grid](large-grid.md) | 2,000 boxes gave no result until every question to all boxes went by segment, and were slow until a slow cell was no longer asked again and again |
+| [The first runs on 2,000 boxes](first-large-grid.md) | They gave no result until every question to all boxes went by segment, and were slow until a slow cell was no longer asked again and again |
 | [Exchange by cell](exchange-by-cell.md) | Delegates, imports and writers keep the leader's and each box's calls from growing with the grid |
 | [Health of many segments](health-of-many-segments.md) | A few close segments at full pace, and a rumour that makes the others look for themselves |
 | [What a small file costs](fixed-costs.md) | Packs that come together share a file, and lateness that passed for loss had doubled control traffic |
