@@ -42,3 +42,24 @@ Next: repeat it in the simulator, with fifteen files 10 s apart. Let no verdict 
 
 Four loops have since been found and cut, each in a small reproduction: the link's own polls and repairs, the log's resends, the leader's hand-overs, and verdicts that ended rounds.
 One machine cannot run them together at full size: the simulator needs 17 GB for three files, and it did not show the collapse. So, on the same 40 machines and with the same command: is the grid now steady, and which step after the close is the longest?
+
+## The second answer: steady, in 26.6 s
+
+It ran at 6089583b, for one window with 60 faults and the leader spared. There was one term, and no segment was called poor. The tunnels lost nothing, but whole machines stalled for up to 470 ms.
+The run ended before its check, so **the answer was not checked.**
+
+| From the close | |
+|---|---|
+| Before | The first round took 8 s. Then none came for 61 s, and the next three took 22, 22 and 11 s. The largest segment never caught up |
+| 3 s | The grace ends with 3 of 2,000 files on their way, and a provisional job is pinned |
+| 17 s | Its orders are done, with 165 stand-ins. The largest segment has moved 33 MB of rows, and a usual one 6 |
+| 19 to 26 s | The final job takes 4 s for those three files, and 3 s for its output |
+
+The leader's segment carried 5.7 s of control after the close, and a usual one 1 s. All boxes used 1,229 CPU-seconds.
+
+The check asked for the job's 30,000 files. The client hedged that over 16 boxes, whose replies shared the leader's air, so none ended in time and all began again. That filled the segment for 40 s.
+
+## The third question
+
+A round now follows each delivery, the first job waits for files that are being stored, and a job's files go to one box at a time. The simulator holds 20 segments of this load at most.
+What do those changes give on 2,000 boxes, is the answer right, and what does a struck leader cost?
