@@ -48,6 +48,22 @@ Two changes came from [2,000 real boxes](large-grid.md). They have unit tests, a
 - The grace ended while 3 of 2,000 files were on their way, and the final job waited 16 s behind the provisional one. The leader now asks those boxes whether they are storing anything. To wait for every file that a receipt names would cost a window 30 s whenever a collector has lost one.
 - On one busy segment, a dozen sound owners had a stand-in. Now three have one at a time, until three quarters have answered. In a calm window those have answered before any ping is overdue.
 
+## Where it stands
+
+These are five new seeds, 11 to 15, of `--files 8 --file-gap 8 --faults 12`. Before is d7ee9db5. After also has that day's changes to the log, the link and the rounds. **All three targets are missed.**
+
+| | Before: median; worst | After | Target |
+|---|---|---|---|
+| Random faults | 2.76; 4.55 s | 2.26; 4.51 s | 1.8 s |
+| `--strike-leader` | 2.76; 3.54 s | 2.27; 3.42 s | 2 s |
+| That with `--field-links` | 4.57; 4.72 s | 3.53; 5.67 s | 3 s |
+
+- The 4.5 s are a leader with a tenth of its processor. It keeps the lead, and makes the output itself in 1.65 s.
+- The 3.4 s are seed 14, which took 2.8 before. One crew's rows came 1.5 s late, which is how long a box waits for a file that it has not overheard. That cause is a guess.
+- The 5.67 s are seed 12, which took 3.3 before. Its last reduce ended at 2.9 s, and the rest is not traced.
+
+None of this was timed on real processes, as the machine was too busy, nor on 80 simulated segments.
+
 ## What did not help
 
 | Tried | Outcome |
