@@ -60,7 +60,7 @@ These are five new seeds, 11 to 15, of `--files 8 --file-gap 8 --faults 12`. Bef
 
 - The 4.5 s are a leader with a tenth of its processor. It keeps the lead, and makes the output itself in 1.65 s.
 - The 3.4 s are seed 14, which took 2.8 before. One crew's rows came 1.5 s late, which is how long a box waits for a file that it has not overheard. That cause is a guess.
-- The 5.67 s are seed 12, which took 3.3 before. Its last reduce ended at 2.9 s, and the rest is not traced.
+- The 5.67 s are seed 12, which took 3.3 before. The new leader planned for 0.43 s and made the output in 2.41, so it was probably one of the slow boxes. Writers would spare a slow leader that.
 
 None of this was timed on real processes, as the machine was too busy, nor on 80 simulated segments.
 
