@@ -52,6 +52,13 @@ And the shipped recipe works out a share of its own, so no filter could be evalu
 An independent tester (a model) then found that such a query drops all its history on an island, where the shares are NULL: a forecast fell from 200 to 50, and its warning was cleared.
 There it must now ask whether a share is NULL, and its filters, tried with NULL, must strike out no time.
 
+The same tester withdrew one station from a forecast that pools them. The census knew only the columns that the query reads, and only stations with a row in its range. It now goes by the table's whole key, and looks 100 windows further back.
+
+## What still holds too much
+
+Without `--expected`, the keys' highest counts must lie in eight results. Twelve feeders that each once had one reading more were enough to hold four whole ones for good.
+A bound on what was forgotten would mend that, but the largest forgotten lead is none, since small ones add up. It is open.
+
 ## What it cannot see
 
 Without `--expected`, a count that is level hides a dead meter behind a new or moved one. A fallback that the SQL itself makes, such as `coalesce(rating, 1e9)`, is an answer.

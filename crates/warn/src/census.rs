@@ -6,6 +6,7 @@ use std::ops::Range;
 use xorcast_model::Window;
 
 const TIMES_MAX: usize = 100_000;
+const EARLIER_WINDOWS: usize = 100;
 
 /// What the log knows of such a table.
 #[derive(Clone, Debug, PartialEq)]
@@ -15,6 +16,13 @@ pub struct Calendar {
     pub owed: Range<Window>,
     /// Windows in or near that time which have rows, in order.
     pub filled: Vec<Window>,
+}
+
+impl Calendar {
+    /// The census takes in these windows too, so that a series is missed even if all its rows of the owed time are gone.
+    pub fn just_before(&self) -> BTreeSet<Window> {
+        self.filled.iter().rev().filter(|&&it| it < self.owed.start).take(EARLIER_WINDOWS).copied().collect()
+    }
 }
 
 pub struct Census {
@@ -37,6 +45,7 @@ impl Census {
         let step_s = gaps.min().unwrap_or((*window_s).into());
         let (start, end) = (owed.start.start_unix_s, owed.end.start_unix_s);
         let known = times.values().flatten().copied().chain(filled.iter().map(|it| it.start_unix_s)).next();
+        times.values_mut().for_each(|it| it.retain(|&time| time >= start));
         let first = start + (known.unwrap_or(start) - start).rem_euclid(step_s);
         let due = BTreeSet::from_iter((first..end).step_by(step_s as usize).take(TIMES_MAX + 1));
         if due.len() > TIMES_MAX { Err(format!("it has over {TIMES_MAX} times")) } else { Ok(Self { times, due }) }

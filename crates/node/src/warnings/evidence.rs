@@ -181,8 +181,8 @@ impl Inquiry<'_> {
             let Some(sql) = self.node.examine_query(query, move |it, query| it.census_sql(query, &name)).await? else {
                 continue;
             };
-            let csv =
-                ground.run(self.node, account.input()?, self.node.plan(Query { sql, ..query.clone() }).await?).await?;
+            let (plan, earlier) = (self.node.plan(Query { sql, ..query.clone() }).await?, calendar.just_before());
+            let csv = ground.run_with_more(self.node, account.input()?, plan, &table, earlier).await?;
             let census = self.node.cpu.brief(move || Census::read(&csv, &calendar)).await;
             censuses
                 .insert(table.clone(), census.map_err(|reason| Error::invalid(format!("table {table:?}: {reason}")))?);

@@ -202,12 +202,38 @@ impl Ground {
 
     /// Runs another plan over just what it read, and gives CSV.
     pub async fn run(&self, node: &Node, input: &PinnedInput, plan: Arc<dyn Plan>) -> Result<Vec<u8>> {
+        self.run_with_more(node, input, plan, "", BTreeSet::new()).await
+    }
+
+    /// Also over what one table has now in `more` windows.
+    pub async fn run_with_more(
+        &self,
+        node: &Node,
+        input: &PinnedInput,
+        plan: Arc<dyn Plan>,
+        table: &str,
+        more: BTreeSet<Window>,
+    ) -> Result<Vec<u8>> {
         let (mut input, read) = (input.clone(), plan.tables());
         input.query.tables.retain(|it| read.contains(&it.name));
         input.files.retain(|table, _| read.contains(table));
+        if let (Self::Committed(lead, ..), false) = (self, more.is_empty()) {
+            let (name, more) = (table.to_owned(), more.clone());
+            let files = lead.study_files(move |state| state.files_in(&name, &more)).await?;
+            input.files.entry(table.to_owned()).or_default().extend(files);
+        }
         let recipe = if let Self::Live(made) = self { made.recipe.as_ref() } else { None };
         let (pieces, _) = match recipe {
-            Some(it) => node.run_over(&it.briefing, plan, input.query.tables, &it.inputs, it.keys.clone()).await?,
+            Some(it) => {
+                let (mut inputs, pages) = (it.inputs.clone(), node.live.pages_kept(&it.briefing.history).await);
+                for window in more {
+                    let newest =
+                        pages.range(PageId::new(table, window, 0)..=PageId::new(table, window, u64::MAX)).last();
+                    let rows = newest.map(|&id| Rows::Kept { id, is_provisional: false });
+                    inputs.entry(table.to_owned()).or_default().insert(window, rows);
+                }
+                node.run_over(&it.briefing, plan, input.query.tables, &inputs, it.keys.clone()).await?
+            }
             None => node.run_here(&input, plan, Patience::OfAlert).await?,
         };
         Ok(pieces.iter().map(Blob::read_all).collect::<std::io::Result<Vec<_>>>()?.concat())

@@ -25,10 +25,11 @@ pub fn sql(plan: &LogicalPlan, tables: &[&Table], name: &str) -> Option<String> 
     let (fields, read) = (table.schema().fields().clone(), read?);
     let names_series = |&place: &usize| {
         let (field, is_key) = (&fields[place], table.key().is_some_and(|it| it.columns.contains(&place)));
-        (is_key && !field.data_type().is_temporal()) || (field.data_type().is_string() && joined.contains(field.name()))
+        (is_key && !field.data_type().is_temporal())
+            || (read.contains(&place) && field.data_type().is_string() && joined.contains(field.name()))
     };
     let time = format!("CAST(floor(extract(epoch FROM {})) AS BIGINT)", quoted(fields[table.time_column()?].name()));
-    let series = read.iter().copied().filter(names_series).map(|place| quoted(fields[place].name()));
+    let series = (0..fields.len()).filter(names_series).map(|place| quoted(fields[place].name()));
     let has_values = read.iter().map(|&place| format!(" AND {} IS NOT NULL", quoted(fields[place].name()))).join("");
     let columns = [time].into_iter().chain(series).join(", ");
     Some(format!("SELECT DISTINCT {columns} FROM {} WHERE true{has_values}", quoted(name)))

@@ -160,6 +160,24 @@ fn a_hole_in_the_weather_clears_nothing() {
 }
 
 #[test]
+fn a_station_that_is_missing_from_pooled_weather_clears_nothing() {
+    let room = Room::new(&["weather (ts TIMESTAMP, station VARCHAR, temp BIGINT, PRIMARY KEY (station, ts))"]);
+    // From half a day ahead, a station is hot for one window and then falls silent.
+    let mild = String::from_iter((48..55).map(|index| format!("{},mild,0\n", room.time(index))));
+    room.site.write("w.csv", &format!("ts,station,temp\n{},hot,20\n{mild}", room.time(48)));
+    room.site.ok("load --cluster c --table weather w.csv");
+    room.set("load", LOAD, COUNTED);
+    let forecast = "SELECT feeder, max(kw + temp) AS kw FROM results.load, weather
+        WHERE ts = window_start() + INTERVAL '12 hours' GROUP BY 1";
+    room.set("forecast", forecast, "--lookback 0 --lookahead 43200 --forecasts");
+    room.alert("SELECT feeder, kw FROM results.forecast WHERE kw > 10", "");
+    room.load(0, [FINE; 2]);
+    room.expect(0, BOTH);
+    room.load(1, [FINE; 2]);
+    room.expect(1, &[("a", "lacks values"), ("b", "lacks values")]);
+}
+
+#[test]
 fn a_key_that_has_lost_its_rating_is_not_cleared() {
     let room = Room::new(&["ratings (name VARCHAR, kw BIGINT) WITH (lookup = true)"]);
     room.look_up("ratings", "name,kw\na,10\nb,10\n");
