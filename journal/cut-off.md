@@ -97,3 +97,6 @@ With `--segments 6 --boxes 8 --files 5 --file-gap 6 --hiccups 5 --cores 0.1`, tw
 So hiccups that follow each other closely can still have a sound segment called poor for 8 s. Before the cut-off that ends no job.
 
 The keepers were also asked about every object of the window after each round that was ended. By calculation that is 12 MB through the leader's segment on the large grid. Each is now asked about one.
+
+Storm seed 5500015 missed a deadline. Its job left out four files of a lossy segment, and then waited for that segment's manifest, which it needed to name the others. The rule took the manifest for left out too.
+Such a job now makes way for one without the whole segment.

@@ -218,9 +218,9 @@ impl Outlook<'_> {
         let mut obstacles = self.obstacles(job.pin.tables.keys(), window, range.as_ref());
         let unsettled = &self.verdicts.reach.unsettled;
         obstacles.0.retain(|it| !matches!(it.part, Part::Files(segment, _) if unsettled.contains(&segment)));
-        if !obstacles.are_missing_from(job, Access::Unreadable) || self.state.has_written_off_input(job) {
+        if !obstacles.are_needless_to(job, Access::Unreadable) || self.state.has_written_off_input(job) {
             return Course::Stuck;
-        } else if obstacles.are_missing_from(job, Access::Slow) {
+        } else if obstacles.are_needless_to(job, Access::Slow) {
             return Course::Clear;
         }
         let result = self.state.result(&of.name, window);

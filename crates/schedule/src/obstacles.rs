@@ -73,6 +73,14 @@ impl Obstacles {
         self.0.iter().filter(|it| it.access == access).all(|it| it.is_missing_from(job))
     }
 
+    /// A job that leaves out single files of a segment still needs its manifests, to name the others.
+    pub fn are_needless_to(&self, job: &Job, access: Access) -> bool {
+        let needs_manifest = |it: &Portion| {
+            it.has_unlisted && matches!(it.part, Part::Files(segment, _) if !job.pin.gaps.left_out.contains(&segment))
+        };
+        self.are_missing_from(job, access) && !self.0.iter().any(|it| it.access == access && needs_manifest(it))
+    }
+
     pub fn are_partly_among(&self, gaps: &Gaps, access: Access) -> bool {
         self.0.iter().any(|it| it.access == access && it.is_partly_among(gaps))
     }

@@ -46,6 +46,6 @@ fn segments_that_stall_or_choke_for_a_moment_cost_no_job() {
 /// A revision for each few files of the backlog would take the processors from the rest of them.
 #[test]
 fn an_overloaded_grid_runs_a_window_again_only_when_its_backlog_is_in() {
-    let figures = figures("--segments 3 --boxes 8 --files 8 --file-gap 3 --cores 0.03");
-    assert!(is_final_within(&figures, 85) && (figures.jobs, figures.needless_changes) == (2, 0), "{figures}");
+    let figures = figures(&format!("{HURRIED} --cores 0.03"));
+    assert!(is_final_within(&figures, 60) && (figures.jobs, figures.needless_changes) == (2, 0), "{figures}");
 }

@@ -6,7 +6,11 @@ use crate::due::Orders;
 use crate::test_log::*;
 
 /// Segment 1 is poor, and its files but the first are slow to read.
-fn orders(Log(state): &Log, now_unix_ms: i64) -> Orders {
+fn orders(log: &Log, now_unix_ms: i64) -> Orders {
+    orders_if(log, now_unix_ms, false)
+}
+
+fn orders_if(Log(state): &Log, now_unix_ms: i64, is_manifest_slow: bool) -> Orders {
     let (grid, findings) = (Grid::uniform(2, 1), Findings { poor: [SegmentId(1)].into(), ..Findings::default() });
     let verdicts = &Verdicts { reach: Reach::new(grid.clone().into(), [].into(), findings, 1), ..Verdicts::default() };
     let (files, _) = state.with_files(|it| it.input().listed_files(LOAD, nth(1)));
@@ -14,9 +18,9 @@ fn orders(Log(state): &Log, now_unix_ms: i64) -> Orders {
     let portions = files.into_iter().map(|(file, _)| Portion {
         table: LOAD.into(),
         access: if file.segment == SegmentId(1) && Some(file.added_at) > first { Access::Slow } else { Access::Sound },
+        has_unlisted: is_manifest_slow && file.segment == SegmentId(1) && Some(file.added_at) > first,
         part: Part::Files(file.segment, [file].into()),
         has_rows: true,
-        has_unlisted: false,
     });
     let changed_at = state.input().window(LOAD, nth(1)).changed_at;
     verdicts.remembered((LOAD.into(), nth(1), None), changed_at, || portions.collect());
@@ -41,4 +45,16 @@ fn files_that_a_revision_would_leave_out_are_no_reason_for_one() {
     assert!(orders(&log, 1_960_000).commands.is_empty(), "it may take its time");
     log.push_from(0, LOAD, 1, 14);
     assert!(matches!(orders(&log, 1_960_000).commands[..], [xorcast_catalog::Command::Cancel { .. }]));
+}
+
+#[test]
+fn a_job_that_leaves_out_single_files_makes_way_if_their_segments_manifest_is_slow() {
+    let mut log = Log::new(1, &[1]);
+    log.set("s", &[LOAD], 1, 900, 0);
+    for (node, id) in [(0, 10), (1, 11), (1, 12)] {
+        log.push_from(node, LOAD, 1, id);
+    }
+    log.apply(orders(&log, 1_850_000).commands.remove(0));
+    let cancellations = |is_manifest_slow| orders_if(&log, 1_851_000, is_manifest_slow).commands.len();
+    assert_eq!([false, true].map(cancellations), [0, 1]);
 }
