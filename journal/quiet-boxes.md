@@ -36,9 +36,31 @@ Three hurried windows on 1 x 25 boxes with 6.5 million rows. Every answer was ri
 | Trims from 104 MiB, and copies leave memory above 80 | 50 | 272 | 123.9 | 1.9 to 5.0 | 412 |
 
 The box had passed its budget, since it lived at 100 MiB and a tenth of 128 is less than work takes between two looks. The price of keeping within it is that copies go to flash.
-The third row's slow window may be that, or the load. A mark for copies between 80 and 104 was not tried. A box of 300 MiB or more has the same marks as before. A lookback beside the main job was not run.
+The third row's slow window may be that, or the load. A mark for copies between 80 and 104 was not tried. A box of 300 MiB or more has the same marks as before.
+
+### The marks were upside down
+
+Trims began at 104 MiB, but map output and overheard files gave way only above 84%, which is 107. So a box sat just under its mark with 37 MiB reserved, and trimmed up to five times a second.
+They now go with the copies, above 80. Owned rows still stay until 107. And a heap for each thread kept up to 40 MiB free, so a box under 256 MiB now has two.
+
+Each row is `bench --preset fleet --segments 1 --rows 6.5e6 --faults 0 --repeats 3 --memory-mib 128`, and every answer was right. **The machine's load was 110 to 560, so go by the trims.**
+
+| Program | Trims, all boxes | Largest box, MiB | CPU in the median window, s | To the result, s |
+|---|---|---|---|---|
+| 6089583b | 1,142 | 117 | 116 | 5.6, 4.3, 4.3 |
+| That with two heaps | 436 | 107 | 111 | 4.4, 4.0, 8.9 |
+| Two heaps and the lower mark, in a lightly optimised build | 341 | 113 | 98 | 2.8, 2.7, 8.1 |
+| The same, on another seed and with a query after each result | 425 | 118 | 104 | 5.6, 3.4, 5.2 |
+| 6089583b with 512 MiB, stopped after two windows | | 266 | 84 | 3.7, 4.1 |
+
+In the third and fourth rows owned rows had the lower mark too. The mark was not tried without the two heaps, nor either with faults or on a quiet machine. So the aim of 3 s is not shown.
+Before the change the watcher took 15% of the CPU, and half of that was to unmap the program.
+
+**A lookback** ran only with 6089583b: two windows at the true pace, with the main job again over five full windows beside it. The main results took 8.9 and 3.6 s and were right, and the largest box had 124 MiB.
+The lookback took 154 s, and its answer was not checked. The second window had 103 MB of the class `repair`, which was not traced.
+
+**A wrong way to hurry that.** Windows of 90 s, with a file every 6 s and groups of 6 s, took 30 to 41 s. Rounds grew from 2 to 9 s, probably because results are kept by the minute, so that each round reduced most of the window again.
 
 ## Growth
 
-Each thread kept a zstd context that fitted its largest message, and a compressed message kept room for its whole input. Neither does now. That was found by reading, and no soak has run since.
-Live notes still grow for 600 s, which is longer than a soak's day of short windows.
+Each thread kept a zstd context that fitted its largest message, and a compressed message kept room for its whole input. Neither does now. [The soak's journal](soak.md#what-heap-profiles-showed) has the rest.

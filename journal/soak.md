@@ -179,6 +179,31 @@ by 6 MB. The report does not say whether it led, so the leader's level is shown 
 Window 31 missed its turn as a recent window after the power cut, and had its first result only after 233 s. An old window's first result waits for other windows' first final ones, and does not start near a close, which
 leaves it little room between windows of 12 s. Letting it go before them was not tried.
 
+## What heap profiles showed
+
+Sampled profiles of a day on 2 x 6 boxes named two causes on boxes that do not vote. Both had a bound, and took longer than the day to reach it.
+
+| What | Rise in 130 s, kB | Change |
+|---|---|---|
+| A zstd context of 94 kB for each thread, made when it first met a compressed message | 56, to 575 | The process keeps one. A thread that finds it lent makes another |
+| Live notes, which lasted 600 s though their input expired after 100 | 53, and more with 25 boxes a segment | They go once the briefing says that their window has expired |
+| Their journal, in files of 1,800 s | On disk | A file has the notes that lapse within 10 s, and goes with the last |
+
+To cap a note's life at the retention would have been simpler. But nothing expires on an island, which promises ten minutes.
+
+**No day has passed yet.** Both ran on 2 x 25 boxes, with 96 windows of 5 s, a retention of 20 and two boxes faulty, on a machine at a load of 100 to 270.
+
+| Rise of the median floor where a box does not vote, MB | Allocated | Disk |
+|---|---|---|
+| Allowed | 0.1 | 0.1 |
+| Before | 0.97 | 0.15 |
+| After, in a lightly optimised build | 0.73 | 0.085 |
+
+In the second, the median box stayed between 5.5 and 6.0 MB from window 21 to 53, and ended that span lower than it began. Then the load doubled, final results fell up to 177 s behind, and their input was rightly held.
+All 96 windows became final and were right. Eight other results expired before their check, and no voter could be judged.
+
+A profile of a third day, as starved, showed the held input's notes and packs. Its largest rise was 150 kB of results that had been read from volumes, probably in their cache of 24 MiB. That may fail a quiet day too.
+
 ## Tried and dropped
 
 - **Auditing only the box that came back.** Each restart makes all 25 keepers of its objects read their packs' headers. Asking
