@@ -33,7 +33,7 @@ To pass the old charter on would have saved the count, but needs a rule for when
 | The sample | The first round of `main-job --segments 2 --file-gap 60 --windows 2`, with its wave | 0.93 s | 0.71 s |
 | | The same without a wave, as [the layer is sparse](sparse-rounds.md) and now overheard | | 0.23 s |
 | Dealing again | A test in which the largest of five segments misses the first round: its last rows that cross | All | Under a tenth |
-| Keys without a home | A test with keys that span 3 of 20 cells: those in one of their three | About a sixth | Over 90% |
+| Keys without a home | A test with keys that span 3 of 20 cells: those in one of their three | 14% | Over 90% |
 
 The uneven fleet grid that took 19 s was not run again, so whether these were its causes is not known.
 A first window, one after a change of leader, and every schedule but the first still count their own first files.

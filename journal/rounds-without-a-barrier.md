@@ -21,7 +21,7 @@
 - **The charter goes down a tree,** three segments from each.
 - **Rows come along by the size of one delivery,** not of the round.
 
-Each has a test in `crates/job/tests/waves/rounds.rs`. With one of five segments 30 s slow, a round took over 30 s, and now takes under 10. The leader serves the charter 3 times on 16 segments, where it did 15 times.
+Each has a test in `crates/job/tests/waves/rounds.rs`. With one of five segments 30 s slow, a round took 30 s, and now takes under 10. The leader serves the charter 3 times on 16 segments, where it did 16 times.
 A round of 13 files a box makes the 20 calls between five segments that a round of one does. What each gains in seconds on 80 segments was not measured: the simulator needs 11 GB for 20 segments and 15 files.
 
 ## On 2,000 real boxes

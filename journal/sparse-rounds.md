@@ -29,3 +29,6 @@ Plain waves would send what the coded ones deliver. The one wave that is left ha
 The other 17.7 MB are saved by overhearing, and not by XOR. The aim of 3.5 is missed, and real files were not measured.
 
 The price is that the first reader of [live results](live-results.md) may wait for a round of seven files: 4.2 s here, against 0.9. While somebody reads them, a round still follows each delivery.
+
+**Wrong guess: that halving suits every window.** On 2,000 boxes it left a hurried window [without a round for 61 s](rounds-without-a-barrier.md#on-2000-real-boxes), and a simulated storm with a backlog failed with it.
+So rounds are put off only while the close is four minutes away, and sixty times what the last round took.

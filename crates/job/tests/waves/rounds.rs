@@ -686,6 +686,7 @@ async fn a_new_charter_leaves_the_coordinator_only_three_times() {
 #[tokio::test(start_paused = true)]
 async fn a_late_round_takes_no_more_calls_between_segments_than_a_prompt_one() {
     let mut open = Open::wide().await;
+    open.rows_per_file = 1500;
     open.deliver((0..12).flat_map(|_| 0..30), 300).await;
     let calls = open.cluster.calls_across();
     open.round().await;
