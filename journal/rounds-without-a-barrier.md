@@ -14,7 +14,7 @@
 
 ## The design
 
-- **A round outlasts its order.** The delegate's work belongs to the charter. Rounds of one crew take turns, the newest of those that wait does the work of all, and a job ends any at its next step.
+- **A round outlasts its order.** The delegate's work belongs to the charter. Rounds of one crew take turns, the newest of those that wait does the work of all. A job's order ends any, and so does one that leaves out a segment.
 - **A crew takes what others have.** Once half of the segments' layers have come, it waits a quarter as long again and 2 s. Then it reduces with what it had of the rest, whose layers keep coming.
   The bundle names that input, so the job does the difference as it would for a late file. The leader leaves slow segments by the same rule.
 - **A round asks each segment once,** and never hedges. A box that lacks the charter or the layer holds the question for up to 5 s.
@@ -47,5 +47,9 @@ On 80 segments nearly every such row is a run of its own with its meter's name, 
 
 **That work which outlasts its order is harmless.** A round that was dropped before it reached some segment kept asking that one for a layer that was never cut, and the job waited two minutes for its turn to ask.
 A seed of rounds that are cut short found it. Hence the single question, which a segment also answers once it has its last layer.
+
+**That a round could wait for its next step to end.** Its owners went on pulling from a segment that had been left out. That showed in `main-job --segments 8 --files 10 --hiccups 10 --cores 0.16 --faults 3% --threads 2`, which had no result after 120 s.
+A segment stalled for a second and seemed down, so other cells had its layer rebuilt from shards. Those 42,000 reads kept it down. Nothing yet stops a round from beginning such a rebuild.
+On a grid so narrow that owners pull for themselves, a segment that names its layers and then fails also still holds up the others' round.
 
 **That a newer round should end an older one.** A cell that is slower than the rounds would then never reduce.

@@ -668,6 +668,22 @@ async fn a_segment_that_lags_holds_up_no_others_round_and_its_rows_are_not_lost(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_round_that_waits_for_a_segments_rows_ends_when_the_next_leaves_that_segment_out() {
+    let mut open = Open::start(Setup { segments: 3, rows_per_box: 3 * ROWS_PER_FILE, ..SETUP }, "group").await;
+    for node in (16..24).map(NodeId) {
+        open.cluster.network.intercept(node, |service, handler| match service.0 {
+            31 => Arc::new(|_, _| Box::pin(std::future::pending())),
+            _ => handler,
+        });
+    }
+    timeout(Duration::from_secs(3), open.try_round()).await.unwrap_err();
+    open.cluster.objects.truncate(16);
+    open.cluster.rows.truncate(16 * 3 * ROWS_PER_FILE);
+    timeout(Duration::from_secs(5), open.round()).await.expect("it waits for the first");
+    assert_eq!(counted(&open.job().await, "results_reduced"), 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_new_charter_leaves_the_coordinator_only_three_times() {
     let mut open = Open::start(Setup { segments: 16, per_segment: 4, s: 1, rows_per_box: 200, ..WIDE }, "group").await;
     let recalls = Arc::new(AtomicUsize::new(0));

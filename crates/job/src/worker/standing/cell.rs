@@ -10,7 +10,7 @@ use xorcast_net::Class;
 
 use super::layers::{OwnLayer, cut};
 use super::owners::{owners, reduce};
-use super::state::Standing;
+use super::state::{LaterOrders, Standing};
 use super::{bundles, exchange, rows};
 use crate::attempts::delegation;
 use crate::contents::Contents;
@@ -41,11 +41,19 @@ pub async fn serve(worker: Arc<Shared>, coordinator: NodeId, order: Order) -> Ou
         }
     };
     let (planner, task) = (standing.planner.clone(), order.task);
-    let work = carry_out(worker, standing, order, informants);
+    let later = standing.note_order(&order);
     // The other segments drop the charter too, and would never answer.
     let answer = match task.outlasts_its_order() {
-        true => planner.detach(work).await,
-        false => planner.stop.run_until_cancelled(work).await,
+        true => {
+            let round = async move {
+                tokio::select! { biased;
+                    answer = carry_out(worker, standing, order, informants, &later) => answer,
+                    () = later.until_one_overrides() => Ok(Answer::Done(Box::default())),
+                }
+            };
+            planner.detach(round).await
+        }
+        false => planner.stop.run_until_cancelled(carry_out(worker, standing, order, informants, &later)).await,
     };
     answer.unwrap_or_else(|| Err(Failure::of_box("the stage's charter has been given up")))
 }
@@ -63,6 +71,7 @@ async fn carry_out(
     standing: Arc<Standing>,
     order: Order,
     informants: Vec<NodeId>,
+    later: &LaterOrders,
 ) -> Outcome<Answer> {
     let Order { task, input, crew, listing, terms, briefing } = &order;
     let (link, own, neighbours) = (&worker.env.link, worker.segment()?, worker.neighbours()?);
@@ -97,24 +106,20 @@ async fn carry_out(
     worker.see_out(replies);
 
     let Some(crew) = *crew else { return Ok(Answer::Done(Box::new(done))) };
-    let orders_since = standing.note_order(task, crew);
     if terms.is_ahead {
         return work_ahead(&worker, &standing, task, crew).await.map(|()| Answer::Done(Box::new(done)));
     }
     // A box that has no part in a wave would pull all its rows.
     let task = &Task { is_urgent: task.is_urgent && unshuffled.is_empty(), ..*task };
     let _turn = OptionFuture::from(task.outlasts_its_order().then(|| standing.rounds.take(crew))).await;
-    // Of the rounds that have waited, the newest does the work of all. One that has begun makes way only for a job.
-    let is_outdated = orders_since().rounds > 0;
-    let is_needless = || task.is_round && (is_outdated || orders_since().jobs > 0);
-    let mut brought = Brought { input: input.clone(), bytes: 0 };
-    if !bundles::are_current(&worker, task, crew, input) && !is_needless() {
-        let layers = unshuffled.into_iter().take_while(|_| !is_needless());
-        let shuffling = shuffle(&worker, &standing, task, crew, layers, terms.shuffle);
-        (done.load, brought) = try_join(shuffling, exchange::take_in(&worker, &standing, task, crew, input)).await?;
-    }
-    if is_needless() {
+    // Of the rounds that have waited, the newest does the work of all.
+    if task.outlasts_its_order() && later.have_a_round() {
         return Ok(Answer::Done(Box::new(done)));
+    }
+    let mut brought = Brought { input: input.clone(), bytes: 0 };
+    if !bundles::are_current(&worker, task, crew, input) {
+        let shuffling = shuffle(&worker, &standing, task, crew, unshuffled, terms.shuffle);
+        (done.load, brought) = try_join(shuffling, exchange::take_in(&worker, &standing, task, crew, input)).await?;
     }
     let question = question(task, crew, &brought.input);
     let reducing = || reduce(&worker, &standing, task, crew, &brought.input);
@@ -228,7 +233,7 @@ async fn shuffle(
     standing: &Arc<Standing>,
     task: &Task,
     crew: u16,
-    layers: impl Iterator<Item = Arc<OwnLayer>>,
+    layers: Vec<Arc<OwnLayer>>,
     shuffle: Shuffle,
 ) -> Outcome<Load> {
     let (link, owners, mut load) = (&worker.env.link, owners(worker, standing, task, crew)?, Load::default());

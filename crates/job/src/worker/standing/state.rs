@@ -62,17 +62,38 @@ pub struct Standing {
     /// So do a crew's rounds.
     pub(super) rounds: Turns<u16>,
     /// By crew.
-    orders: Mutex<BTreeMap<u16, Orders>>,
+    orders: Mutex<BTreeMap<Option<u16>, watch::Sender<Orders>>>,
     /// How often this box has been asked to bring some named input.
     pub(super) named_brings: AtomicU64,
     pub(super) updates: Answers<Updated>,
     pub(super) reduces: Answers<Reduced>,
 }
 
-#[derive(Clone, Copy, Default)]
-pub(super) struct Orders {
-    pub rounds: u64,
-    pub jobs: u64,
+#[derive(Clone, Default)]
+struct Orders {
+    rounds: u64,
+    jobs: u64,
+    /// Those whose input the last one has.
+    segments: Vec<SegmentId>,
+}
+
+/// For the same crew.
+pub(super) struct LaterOrders {
+    before: Orders,
+    now: watch::Receiver<Orders>,
+}
+
+impl LaterOrders {
+    pub fn have_a_round(&self) -> bool {
+        self.now.borrow().rounds > self.before.rounds
+    }
+
+    /// Resolves with a job's order, or one that leaves out a segment. To go on asking that one would keep it down.
+    pub async fn until_one_overrides(&self) {
+        let Orders { jobs, segments, .. } = &self.before;
+        let overrides = |it: &Orders| it.jobs > *jobs || segments.iter().any(|segment| !it.segments.contains(segment));
+        _ = self.now.clone().wait_for(overrides).await.map(drop);
+    }
 }
 
 /// A lock for each key.
@@ -169,16 +190,17 @@ impl Standing {
         self.borrowers.lock().retain(|(_, planner)| planner.spec.job != job);
     }
 
-    /// Counts an order for the crew, unless it is a borrower's. Gives a closure that says how many have come since.
-    pub(super) fn note_order(&self, task: &Task, crew: u16) -> impl Fn() -> Orders + use<'_> {
-        let (mut all, is_own) = (self.orders.lock(), task.plan == self.charter.standing.key);
-        let orders = all.entry(crew).or_default();
-        *(if task.is_round { &mut orders.rounds } else { &mut orders.jobs }) += u64::from(is_own);
-        let before = *orders;
-        move || {
-            let now = if is_own { self.orders.lock()[&crew] } else { before };
-            Orders { rounds: now.rounds - before.rounds, jobs: now.jobs - before.jobs }
+    /// A borrower's order says nothing about the charter's own work.
+    pub(super) fn note_order(&self, Order { task, input, crew, terms, .. }: &Order) -> LaterOrders {
+        let mut all = self.orders.lock();
+        let orders = all.entry(*crew).or_default();
+        if task.plan == self.charter.standing.key {
+            orders.send_modify(|it| {
+                *(if task.is_round { &mut it.rounds } else { &mut it.jobs }) += 1;
+                it.segments = if terms.is_ahead { Vec::new() } else { input.keys().copied().collect() };
+            });
         }
+        LaterOrders { before: orders.borrow().clone(), now: orders.subscribe() }
     }
 
     pub fn keep_for(&self, time: Duration) {
