@@ -50,6 +50,7 @@ A seed of rounds that are cut short found it. Hence the single question, which a
 
 **That a round could wait for its next step to end.** Its owners went on pulling from a segment that had been left out. That showed in `main-job --segments 8 --files 10 --hiccups 10 --cores 0.16 --faults 3% --threads 2`, which had no result after 120 s.
 A segment stalled for a second and seemed down, so other cells had its layer rebuilt from shards. Those 42,000 reads kept it down. Nothing yet stops a round from beginning such a rebuild.
+That was at cbabe50a. With the mend and other changes the same run takes 5.7 s, but its events differ before the stall and no rebuild holds it up, so it proves nothing.
 On a grid so narrow that owners pull for themselves, a segment that names its layers and then fails also still holds up the others' round.
 
 **That a newer round should end an older one.** A cell that is slower than the rounds would then never reduce.
