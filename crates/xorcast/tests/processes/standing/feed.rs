@@ -117,6 +117,9 @@ impl<'a> Feed<'a> {
             site.write("lookup.csv", &read(&format!("tests/sql/tables/{name}.csv")));
             site.ok(&format!("ingest --cluster c --node n000 --table {name} lookup.csv"));
         }
+        create(&read("examples/recipes/ratings_schema.sql"));
+        site.write("ratings.csv", "feeder_id,rating_kw\nF1,5\nF2,5000\n");
+        site.ok("ingest --cluster c --node n000 --table ratings ratings.csv");
         let schemas = ["readings", "registers", "samples"].map(|name| read(&format!("tests/sql/tables/{name}.sql")));
         let recipes_own = read("examples/recipes/registers_schema.sql").replace("registers", KWH_REGISTERS);
         for schema in schemas.iter().chain([&recipes_own, &BULK.to_owned()]) {

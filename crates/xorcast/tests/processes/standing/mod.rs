@@ -29,9 +29,13 @@ fn recipes() -> Vec<(String, String)> {
         // The pushed rows keep their own times, so by the job's window a recipe would take none of them.
         sql.replace("window_start(ts)", "ts")
     };
-    let named = paths.into_iter().map(|path| (path.file_stem().unwrap().to_str().unwrap().to_owned(), read(path)));
-    let load = ("load".to_owned(), read(in_repository("examples/feeder_load.sql")));
-    [load].into_iter().chain(named.filter(|(_, sql)| !sql.starts_with("CREATE"))).collect()
+    // No schedule can read `first.`, so the backtest is asked by hand.
+    let others =
+        paths.into_iter().filter(|path| !path.ends_with("backtest.sql") && !path.ends_with("quarter_load.sql"));
+    let named = others.map(|path| (path.file_stem().unwrap().to_str().unwrap().to_owned(), read(path)));
+    let sources = [("load", "examples/feeder_load.sql"), ("quarters", "examples/recipes/quarter_load.sql")];
+    let sources = sources.map(|(name, path)| (name.to_owned(), read(in_repository(path))));
+    sources.into_iter().chain(named.filter(|(_, sql)| !sql.starts_with("CREATE"))).collect()
 }
 
 struct Schedules<'a> {
