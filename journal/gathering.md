@@ -63,3 +63,11 @@ But a job waits only for a segment's *last* file. A receipt that names one file 
   **10,000 boxes are not measured:** after 12 minutes of CPU the run had not finished its first step. Early on, over half of its time went to `Grid::segment_of`. A straight line gives 4.7 MB, or 1.9 s of air.
 - A voter's segment pays for every listing once: 0.2 to 0.3 s at 2,000 boxes.
 - The leader applies 4,000 commands at the close on one thread. That was not timed on an idle machine.
+
+## Long answers
+
+After the next run's result, the leader's segment was full of control for 40 s, and a request for the job's input failed. That answer lists 30,000 files, and a client asks a further box every 200 ms, up to 16. This cause was found by reading, and not in that run's traffic.
+The leader now gives such answers one at a time, as bulk. With 2,880 files at 2 Mbit/s, the first asker has its answer after 0.9 s where it took 6.9, and the leader's segment carries 0.23 MB in place of 1.7.
+
+The first test passed without the change, as its first askers were on the leader's own segment. Pages were not built, so an answer that is cut short still begins again.
+In that run the leader's segment also carried 300 kB/s of control while nothing closed, in frames of about 100 bytes. Heartbeats explain a fifth. The rest was not traced.

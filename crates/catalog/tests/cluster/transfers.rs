@@ -113,8 +113,10 @@ async fn one_of_many_boxes_that_ask_for_a_long_input_gets_it_soon() {
         let (catalog, delay) = (catalog.clone(), sleep(Duration::from_millis(200) * turn));
         delay.then(async move |()| catalog.pinned_input("job".into(), within(60)).await).boxed()
     };
+    wait(30).await;
+    let far = cluster.running.iter().filter(|it| grid.segment_of(*it.0) != Some(cluster.segment_of_leader()));
     let began = Instant::now();
-    let (input, ..) = select_all(cluster.running.values().rev().zip(0..16).map(ask)).await;
+    let (input, ..) = select_all(far.map(|it| it.1).rev().zip(0..16).map(ask)).await;
     assert_eq!(input.unwrap().unwrap().files[collector::TABLE].len(), 24 * 120);
     assert!(began.elapsed() < Duration::from_secs(4), "{:?}", began.elapsed());
 }
