@@ -52,7 +52,8 @@ And the shipped recipe works out a share of its own, so no filter could be evalu
 An independent tester (a model) then found that such a query drops all its history on an island, where the shares are NULL: a forecast fell from 200 to 50, and its warning was cleared.
 There it must now ask whether a share is NULL, and its filters, tried with NULL, must strike out no time.
 
-The same tester withdrew one station from a forecast that pools them. The census knew only the columns that the query reads, and only stations with a row in its range. It now goes by the table's whole key, and looks 100 windows further back.
+The same tester withdrew one station from a forecast that pools them. The census knew only the columns that the query reads, and only stations with a row in its range. It now goes by the table's whole key, and looks 100 windows further back. Without a key it counts the rows of each time.
+A forecast that turned to a new column also lost its history, which had its counts and was NULL there. A CSV result that lacks one of the present columns now counts as missing.
 
 ## What still holds too much
 

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use xorcast_archive::place_of;
+use xorcast_archive::{cells, header_of, place_of};
 use xorcast_catalog::{Coverage, RankedSchedule, schedule_behind};
 use xorcast_live::tally;
 use xorcast_model::Window;
@@ -29,8 +29,10 @@ const UNCOUNTED_WINDOWS_MAX: usize = 16;
 const MEMBERS_MAX: usize = 1_000;
 const FETCHES_AT_ONCE_MAX: usize = 16;
 
-/// What one alert remembers between its findings: by schedule, and table that it looks back on.
-pub(super) type Ledgers = BTreeMap<(String, String), Arc<Mutex<Ledger>>>;
+/// What one alert remembers between its findings: by schedule, table that it looks back on, and that one's present columns.
+pub(super) type Ledgers = BTreeMap<(String, String, Columns), Arc<Mutex<Ledger>>>;
+
+type Columns = BTreeSet<Vec<u8>>;
 
 pub(super) struct Inquiry<'a> {
     pub node: &'a Node,
@@ -217,11 +219,16 @@ impl Inquiry<'_> {
         looks: Vec<(Look, &Ground)>,
     ) -> Result<BTreeMap<String, (String, f64)>> {
         let (node, (looks, grounds)): (_, (Vec<_>, Vec<_>)) = (self.node, looks.into_iter().unzip());
-        let ledger = self.ledgers.entry((account.schedule.clone(), table.to_owned())).or_default().clone();
+        let columns = match looks.iter().position(|it| !it.is_used) {
+            Some(own) => columns_of(&grounds[own].text(node, &[&coverage.key]).await?),
+            None => Columns::new(),
+        };
+        let ledger =
+            self.ledgers.entry((account.schedule.clone(), table.to_owned(), columns.clone())).or_default().clone();
         let (own, looks) = (ledger.clone(), Arc::new(looks));
         let wanted = looks.clone();
         let lacking = node.cpu.brief(move || own.lock().turn_to(&wanted)).await;
-        let enter = |place: usize| enter(node, grounds[place], coverage.clone(), ledger.clone());
+        let enter = |place: usize| enter(node, grounds[place], coverage.clone(), columns.clone(), ledger.clone());
         let entries = stream::iter(Vec::from_iter(lacking.into_iter().map(enter)));
         entries.buffer_unordered(FETCHES_AT_ONCE_MAX).try_collect::<()>().await?;
         let (from, missing_max) = (account.accepted_from.get(table).copied(), self.terms.missing_max);
@@ -229,12 +236,22 @@ impl Inquiry<'_> {
     }
 }
 
-async fn enter(node: &Node, ground: &Ground, coverage: Coverage, ledger: Arc<Mutex<Ledger>>) -> Result<()> {
+fn columns_of(csv: &[u8]) -> Columns {
+    cells(header_of(csv).trim_ascii_end()).map(<[u8]>::to_vec).collect()
+}
+
+async fn enter(
+    node: &Node,
+    ground: &Ground,
+    coverage: Coverage,
+    present: Columns,
+    ledger: Arc<Mutex<Ledger>>,
+) -> Result<()> {
     let columns = Vec::from_iter([&coverage.key, &coverage.count].into_iter().chain(&coverage.expected));
     let (csv, name) = (ground.text(node, &columns).await?, ground.name());
     let enter = move || {
-        // Earlier SQL may lack the columns, and its keys then count as missing.
-        let counts = tally(&csv, &coverage).unwrap_or_default();
+        // A column that earlier SQL lacks is NULL to the query, so its keys count as missing.
+        let counts = tally(&csv, &coverage).ok().filter(|_| present.is_subset(&columns_of(&csv))).unwrap_or_default();
         let due = coverage.of_expected().and_then(|it| tally(&csv, &it).ok());
         let rows = counts.iter().map(|(key, count)| (key, count, due.as_ref().and_then(|it| it.get(key))));
         ledger.lock().enter(name, rows)

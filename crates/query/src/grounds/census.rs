@@ -9,7 +9,8 @@ use xorcast_table::Table;
 
 use super::{quoted, scanned};
 
-/// A series is named by the table's key, and by the text on which the query joins.
+/// A series is named by the table's key, and by the text on which the query joins. Without a key, each further row of
+/// one time is a series too, so a time with fewer rows than another has a hole.
 pub fn sql(plan: &LogicalPlan, tables: &[&Table], name: &str) -> Option<String> {
     let (table, mut read, mut joined) = (tables.iter().find(|it| it.name() == name)?, None, BTreeSet::new());
     let walk = plan.apply_with_subqueries(|node| {
@@ -31,6 +32,8 @@ pub fn sql(plan: &LogicalPlan, tables: &[&Table], name: &str) -> Option<String> 
     let time = format!("CAST(floor(extract(epoch FROM {})) AS BIGINT)", quoted(fields[table.time_column()?].name()));
     let series = (0..fields.len()).filter(names_series).map(|place| quoted(fields[place].name()));
     let has_values = read.iter().map(|&place| format!(" AND {} IS NOT NULL", quoted(fields[place].name()))).join("");
-    let columns = [time].into_iter().chain(series).join(", ");
+    let alike = [quoted(fields[table.time_column()?].name())].into_iter().chain(series.clone()).join(", ");
+    let place = table.key().is_none().then(|| format!("row_number() OVER (PARTITION BY {alike} ORDER BY {alike})"));
+    let columns = [time].into_iter().chain(series).chain(place).join(", ");
     Some(format!("SELECT DISTINCT {columns} FROM {} WHERE true{has_values}", quoted(name)))
 }
