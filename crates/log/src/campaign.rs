@@ -84,6 +84,9 @@ async fn stand_when_leaderless(context: &Context, voter: &Voter) -> ! {
             sleep(heartbeat * YIELDED_HEARTBEATS).await;
         } else if tally.is_granted() {
             tracing::info!(node = %own.1, silence = ?context.silence(), "standing for election");
+            // The link does not count it as down yet, so the first job would wait for it.
+            let silent = context.last_leader.borrow().as_ref().map(|it| it.leader).filter(|&it| it != own.1);
+            silent.into_iter().for_each(|node| context.link.note_silent(node));
             _ = voter.raft.trigger().elect(false).await;
         } else if tally.lacks_only_a_mandate() {
             context.clearance_wanted.notify_waiters();

@@ -75,6 +75,7 @@ impl Watches {
 pub(crate) struct Paces {
     segments: BTreeMap<Option<SegmentId>, SegmentPace>,
     straggled_at: BTreeMap<NodeId, Instant>,
+    pub silent: Option<(NodeId, Instant)>,
     watches: BTreeMap<NodeId, WeakShared<BoxFuture<'static, ()>>>,
     /// Each watch holds a clone.
     watching: Arc<()>,
