@@ -63,3 +63,23 @@ The check asked for the job's 30,000 files. The client hedged that over 16 boxes
 
 A round now follows each delivery, the first job waits for files that are being stored, and a job's files go to one box at a time. The simulator holds 20 segments of this load at most.
 What do those changes give on 2,000 boxes, is the answer right, and what does a struck leader cost?
+
+## The third answer: right, in 6.2 and 13.2 s
+
+It ran at 8dd8ced2, for two windows with 60 faults. No change of leader was unprovoked. The changes were not measured apart, and the machines were other ones.
+
+| Seconds from the close | Leader spared | Leader struck |
+|---|---|---|
+| A new leader serves | | 3.1, after 0.44 s of silence and a vote of 0.35 s |
+| A provisional job is pinned, without two files | | 4.6 |
+| The last acknowledgement is seen | 3.75 | 7.7 |
+| The final job is pinned | 3.1 | 10.0 |
+| Its orders; its output | 1.7; 0.7 | 1.7; 0.8 |
+| A client hears; has every byte | 6.2; 8.1 | 13.2; 14.7 |
+| Control on the busiest segment; CPU of all boxes | 1.6; 726 | 2.2; 860 |
+| What XOR saved in the rounds, of 4,000 MB of input | 255 MB | 79 MB |
+
+With the leader spared, the longest step is the one before the pin: the last files are stored and listed. With it struck, it is the provisional job, which the final one waits behind.
+The wait for files that are being stored did not prevent that job. Why not is not known. Meanwhile one segment was called poor. So was another for 9 s of the first round, when no box was faulty.
+
+Next, in order: keep a new leader from pinning without files that are on their way, or let the final job go beside the provisional one. Shrink the listings, and the three trips of the rows that cross. Field links and the storm have not been run.
