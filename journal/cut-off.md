@@ -100,3 +100,5 @@ The keepers were also asked about every object of the window after each round th
 
 Storm seed 5500015 missed a deadline. Its job left out four files of a lossy segment, and then waited for that segment's manifest, which it needed to name the others. The rule took the manifest for left out too.
 Such a job now makes way for one without the whole segment.
+
+With all later changes merged, two tests that had passed failed again, and are now known issues. A stream's rows are missing from live figures at losses of 85 and 92%. The small grid with hiccups takes 27 s, for a limit of 20. Neither was traced.

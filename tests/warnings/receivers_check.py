@@ -594,7 +594,8 @@ class Warnings(unittest.TestCase):
             )
             self.addCleanup(xorcast, f"schedule remove --name {name}")
         loads[own] = OVER
-        eventually(lambda: {("recent", own), ("both", own)} <= set(at_alertmanager()))
+        raised = {("recent", own), ("sifted", own), ("both", own)}
+        eventually(lambda: raised <= set(at_alertmanager()))
         xorcast(f"cluster fault isolate {FEEDERS[own] // 3}")
         self.addCleanup(xorcast, f"cluster fault rejoin {FEEDERS[own] // 3}")
 

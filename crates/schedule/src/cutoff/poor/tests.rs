@@ -66,6 +66,11 @@ impl Site {
         poor.into_iter().map(|it| it.0).collect()
     }
 
+    /// The verdict at the cut-off, while the pulls go on.
+    async fn poor_amid(&self, kilobytes: impl Fn(SegmentId) -> usize) -> Vec<u16> {
+        tokio::join!(biased; self.pull(kilobytes), self.ever_poor(6, true)).1
+    }
+
     async fn pause_for(&self, nodes: std::ops::Range<u16>, ms: u64) {
         nodes.clone().for_each(|node| self.network.pause(NodeId(node)));
         sleep(Duration::from_millis(ms)).await;
@@ -109,7 +114,9 @@ async fn an_uplink_that_loses_half_is_found_and_no_other_is_blamed() {
         site.pull(|_| 3).await;
         let ([_, cover], right) = (site.covers().await, if seed % 2 == 0 { Cover::Own } else { few(&[1]) });
         assert!([&right, &few(&[]), &Cover::MostAreLate].contains(&&cover), "seed {seed}: {cover:?}");
-        found += usize::from(cover == right);
+        let poor = site.poor_amid(|_| 3).await;
+        assert!(poor.iter().all(|&it| it == 1 && seed % 2 == 1), "seed {seed}: {poor:?}");
+        found += usize::from(cover == right && poor.len() == seed % 2);
     }
     assert!(found >= 55, "{found}");
 }
@@ -123,6 +130,7 @@ async fn far_segments_are_not_poor_until_their_route_is() {
     site.network.set_uplink_rate(SegmentId(2), Some(256_000));
     site.pull(|_| 30).await;
     assert_eq!(site.covers().await[1], few(&[2]));
+    assert_eq!(site.poor_amid(|_| 30).await, [2]);
 }
 
 #[tokio::test(start_paused = true)]
