@@ -110,6 +110,7 @@ fn the_main_job_keeps_its_one_light_stage_and_follows_the_lookups_version() {
             [&direct, &joined].map(|sql| run(&tables, sql, 0, KEPT_LOOKUP_BYTES));
         assert!(output.unwrap() == expected.unwrap());
         assert_eq!(looked_up.stages.len(), plain.stages.len());
+        assert!(looked_up.shuffled_bytes < plain.shuffled_bytes * 6 / 5);
         // Each run is cut into tasks at random, which alone moves its bytes by several percent.
         let bytes = |sql| (0..8).map(|seed| run(&tables, sql, seed, KEPT_LOOKUP_BYTES).1.shuffled_bytes).sum::<usize>();
         assert!(bytes(&joined) < bytes(&direct) * 21 / 20);

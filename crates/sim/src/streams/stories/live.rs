@@ -25,8 +25,8 @@ fn has_live_figures(loss: f64) -> bool {
 /// No other segment has rows, so the leader has no late work, and does not set this one apart in time.
 #[test]
 fn known_issue_live_figures_behind_a_lossy_uplink_lack_a_streams_unlisted_rows() {
-    assert_eq!([0.0, 1.0].map(has_live_figures), [true; 2]);
-    assert!(![0.85, 0.9, 0.88, 0.92].into_iter().all(has_live_figures));
+    assert_eq!([0.0, 0.88, 0.9, 1.0].map(has_live_figures), [true; 4]);
+    assert!(![0.85, 0.92].into_iter().all(has_live_figures));
 }
 
 /// Both segments have rows of the open window, so the leader's rounds are late, and it sets the lossy one apart. Gives by how
