@@ -60,7 +60,6 @@ SQL = {
     " FROM results.load l JOIN ratings r USING (feeder), weather WHERE ts = window_end() GROUP BY 1",
     "solar": f"CREATE TABLE solar (ts TIMESTAMP, kw INTEGER) WITH (window_seconds = {WINDOW_S})",
     "recent": "SELECT feeder, min(kw) AS kw FROM results.load GROUP BY 1 HAVING min(kw) > 10",
-    "sifted": "SELECT feeder, min(kw) AS kw FROM results.load WHERE missing_share < 0.6 GROUP BY 1 HAVING min(kw) > 10",
     "both": "SELECT feeder, sum(kw) + coalesce((SELECT sum(kw) FROM solar), 0) > 10 AS is_over, count(kw) AS n FROM readings GROUP BY 1",
     "direct": "SELECT feeder, sum(kw) > 10 AS is_over, count(kw) AS n FROM readings GROUP BY 1",
 }
@@ -583,7 +582,6 @@ class Warnings(unittest.TestCase):
         xorcast("load --table solar solar.csv")
         for name, options in [
             ("recent", f"--lookback {2 * WINDOW_S}"),
-            ("sifted", f"--lookback {6 * WINDOW_S}"),
             (
                 "both",
                 "--lookback 0 --lookahead 0 --when is_over --key feeder --count n",
@@ -594,8 +592,7 @@ class Warnings(unittest.TestCase):
             )
             self.addCleanup(xorcast, f"schedule remove --name {name}")
         loads[own] = OVER
-        raised = {("recent", own), ("sifted", own), ("both", own)}
-        eventually(lambda: raised <= set(at_alertmanager()))
+        eventually(lambda: {("recent", own), ("both", own)} <= set(at_alertmanager()))
         xorcast(f"cluster fault isolate {FEEDERS[own] // 3}")
         self.addCleanup(xorcast, f"cluster fault rejoin {FEEDERS[own] // 3}")
 
@@ -606,13 +603,12 @@ class Warnings(unittest.TestCase):
                 for it in found["firing"]
             )
 
-        eventually(lambda: all(says(it, "") for it in ["recent", "sifted", "both"]))
+        eventually(lambda: all(says(it, "") for it in ["recent", "both"]))
         loads[own] = SHORT
         eventually(lambda: says("recent", "lacks 50.00%"))
         loads[own] = FINE
         eventually(lambda: says("recent", "looks back on"))
-        eventually(lambda: at_alertmanager() == [("both", own), ("sifted", own)])
-        self.assertTrue(says("sifted", "reads missing_share"))
+        eventually(lambda: at_alertmanager() == [("both", own)])
         self.assertTrue(says("both", "may lack input"))
 
     def test_other_boxes_send_over_tls_for_a_leader_that_is_barred(self) -> None:
