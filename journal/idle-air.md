@@ -103,3 +103,7 @@ Runs with faults wrote 20 to 45 MB more on the busiest box, which looked like th
 run never did, and only three boxes did: those that had been paused or cut off in the run before. They had missed the
 end of that job, kept its map output for the 20 s of a lease, and spilled the next. A new stage now evicts those that
 its coordinator no longer runs.
+
+## A leader at rest
+
+Commit 12b06c78 slows the heartbeats while no work is due. On two simulated segments they took 4.0 s of a window's air, for 16.7. It is not in the product, because a test of reruns failed with it, and why was not settled.
