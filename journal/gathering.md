@@ -63,3 +63,20 @@ But a job waits only for a segment's *last* file. A receipt that names one file 
   **10,000 boxes are not measured:** after 12 minutes of CPU the run had not finished its first step. Early on, over half of its time went to `Grid::segment_of`. A straight line gives 4.7 MB, or 1.9 s of air.
 - A voter's segment pays for every listing once: 0.2 to 0.3 s at 2,000 boxes.
 - The leader applies 4,000 commands at the close on one thread. That was not timed on an idle machine.
+
+## Under load
+
+On [2,000 real boxes](large-grid.md) control traffic filled the air. Reading the log's code for what lateness sets off found four loops. The figures are simulated.
+
+| When late | It cost | Now |
+|---|---|---|
+| A batch that was sent ahead | After 0.1 s the leader sent it to every voter that lacked it: up to 2.4 times its segment's air, by calculation | It first waits four times as long as that would take, so a quarter at most. Not measured alone |
+| The leader's answer | After 4.5 s each box was its own gatherer, and called the leader and 24 voters. With a leader that was 6 s late, every box of 4 x 12 called it | Four gatherers, and a patience that grows with the grid. At most three boxes of a segment call |
+| An election | Each voter whose timer of 2 s fell in it asked all boxes for a report, and each box asked around: 3,984 calls on 100 boxes | Both wait until the election should be over |
+| Nothing: reads alone | Each was a round of heartbeats. One every 7 ms took 509 kB/s of the leader's segment, where idling takes 59 | After 16 rounds, most reads wait for one that goes anyway. It is under twice the idle traffic |
+
+Three smaller changes came with those. An append stands for a heartbeat, a commit's notice waits 2 s for the next entry, and a batch that is only named counts an eighth towards a message's size.
+Together, `main-job --segments 40 --files 3 --spools --meters 8000` has 473 kB of heartbeats and appends after the close where it had 644. But that close also became shorter, by other changes.
+
+**What is left** is mostly content: 190 bytes for a box's last file and receipt, which the leader's segment and each voter's carry once. A gatherer's own segment carries them 24 times, which is 115 kB.
+A source that pushes also costs a call from the leader at its first receipt, once in its life. On 1,000 such boxes that was 846 kB.

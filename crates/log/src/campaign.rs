@@ -5,6 +5,7 @@
 //! Only then does it stand. While it waits for disks it keeps telling them so, and they start no rival election.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use futures::StreamExt;
 use openraft::ServerState;
@@ -17,6 +18,7 @@ use crate::message::{Leaning, NoAnswer, Request};
 use crate::parts::Parts;
 use crate::raft::LogId;
 use crate::raft::election::{PATIENCE, Support, Tally};
+use crate::raft::rest::Wakefulness;
 use crate::tenure::CAMPAIGN_MAX;
 use crate::voter::{Canvasser, Voter};
 
@@ -59,6 +61,7 @@ async fn stand_when_leaderless(context: &Context, voter: &Voter) -> ! {
         // The first voter to wake has the others to itself. After a while there is no hurry.
         let spread = heartbeat * (1 + rounds / POLITE_ROUNDS).min(10);
         let until_due = || context.patience_left().saturating_sub(heartbeat);
+        doze(context, voter, until_due).await;
         context.link.nap(until_due().min(heartbeat * 2) + spread.mul_f64(context.random_share())).await;
         if !until_due().is_zero() || voter.leads() || voter.is_campaigning() || !may_stand(context, voter) {
             rounds = if until_due().is_zero() { rounds } else { 0 };
@@ -89,6 +92,19 @@ async fn stand_when_leaderless(context: &Context, voter: &Voter) -> ! {
             context.clearance_wanted.notify_waiters();
         }
         sleep(heartbeat).await;
+    }
+}
+
+/// While the leader rests, until something changes or the time is nearly up.
+async fn doze(context: &Context, voter: &Voter, until_due: impl Fn() -> Duration) {
+    let (mut rests, mut health) = (context.leader_rests.subscribe(), context.link.health());
+    _ = voter.peers.rest.state.subscribe().wait_for(|it| *it == Wakefulness::Awake).await.map(drop);
+    while *rests.borrow_and_update() && !until_due().is_zero() {
+        tokio::select! { biased;
+            _ = rests.changed() => {}
+            Ok(()) = health.changed() => {}
+            () = sleep(until_due()) => {}
+        }
     }
 }
 

@@ -2,19 +2,23 @@
 
 use std::time::Duration;
 
-use tokio::time::sleep;
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::{sleep, timeout};
 
 use crate::voter::Voter;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// A snapshot that has failed changes nothing, and is tried again.
+const IDLE_MAX: Duration = Duration::from_secs(5);
 /// Of commands after the snapshot.
 const SNAPSHOT_AFTER_BYTES: u64 = 16 << 20;
 /// Of those before it, for followers that lag.
 const KEPT_BYTES_MAX: usize = 8 << 20;
 
 pub async fn run(voter: &Voter) -> ! {
-    let mut trimmed_for = None;
+    let (mut trimmed_for, mut changes) = (None, voter.raft.data_metrics());
     loop {
+        _ = timeout(IDLE_MAX, changes.changed()).await;
         sleep(LOOK_EVERY).await;
         let snapshot = voter.metrics(|it| it.snapshot);
         // A later release might convert differently, so no voter should have to do it again.

@@ -41,6 +41,8 @@ pub struct Context {
     pub(crate) application: Arc<dyn Application>,
     pub stop: CancellationToken,
     silence: Mutex<Silence>,
+    /// Whether the box that it waits for has said so.
+    pub(crate) leader_rests: watch::Sender<bool>,
     pub(crate) rng: Mutex<SmallRng>,
     pub(crate) standing: Mutex<Standing>,
     /// Tells `cold_start` that this box would win an election, if it were cleared to stand.
@@ -75,6 +77,7 @@ impl Context {
         Self {
             pace,
             silence: Mutex::new(Silence::new(pace.heartbeat, Instant::now())),
+            leader_rests: watch::Sender::new(false),
             link,
             disk,
             cpu,
@@ -122,9 +125,15 @@ impl Context {
     pub(crate) fn heed(&self, from: NodeId) -> Option<Heeding<'_>> {
         self.link.is_up(from).then(|| {
             self.silence.lock().request_began(from, Instant::now());
+            self.leader_rests.send_if_modified(std::mem::take);
             *self.has_lost_quorum.lock() = false;
             Heeding(self)
         })
+    }
+
+    pub(crate) fn note_rest(&self, from: NodeId) {
+        let rests = self.silence.lock().note_rest(from);
+        self.leader_rests.send_if_modified(|known| std::mem::replace(known, rests) != rests);
     }
 
     pub(crate) fn abstains(&self) -> bool {

@@ -18,7 +18,7 @@ use crate::raft::{Vote, pulse};
 use crate::relief::{self, VOTERS_ASKED};
 use crate::tenure::{Fault, RECOVERY_MAX, Signs, Step, Tenure};
 use crate::voter::Voter;
-use crate::{crowding, reach};
+use crate::{crowding, reach, rest};
 
 const TAKE_OVER_MAX: Duration = Duration::from_secs(4);
 const ANSWER_WAIT: Duration = Duration::from_millis(700);
@@ -49,7 +49,7 @@ pub async fn run(context: &Context, voter: &Voter) {
                 std::future::pending().await
             };
             tokio::select! { biased;
-                never = voter.peers.pulse.beat(context) => never,
+                never = voter.peers.pulse.beat(context, &voter.peers.rest) => never,
                 () = watch(context, voter, vote, &mut memory) => {}
             }
         };
@@ -62,6 +62,7 @@ pub async fn run(context: &Context, voter: &Voter) {
 
 async fn watch(context: &Context, voter: &Voter, vote: Vote, memory: &mut Memory) {
     *voter.wish.lock() = None;
+    voter.peers.rest.is_allowed.send_replace(false);
     voter.has_predecessor_recovered.store(false, Ordering::Relaxed);
     let accepted_at = voter.accepted_offer_at.lock().take();
     let has_relieved = accepted_at.is_some_and(|at| at.elapsed() < context.pace.stretch(TAKE_OVER_MAX));
@@ -83,6 +84,10 @@ async fn watch(context: &Context, voter: &Voter, vote: Vote, memory: &mut Memory
             Some(Step::HandOver(successor)) => {
                 tracing::info!(%successor, "this box hands over the lead, as most boxes have another engine");
                 voter.hand_over(successor).await;
+            }
+            Some(Step::Rest) => {
+                rest::take(context, voter, tenure.sound_reach()).await;
+                tenure.note_waking(Instant::now());
             }
             Some(Step::Resign) => {
                 tracing::warn!("stepping down: most voters are silent, or the successor is");
@@ -131,6 +136,7 @@ fn signs(context: &Context, voter: &Voter, is_alone: bool) -> Signs {
         has_predecessor_recovered: voter.has_predecessor_recovered.load(Ordering::Relaxed),
         hand_over_age: pulse.hand_over_age(),
         wish: *voter.wish.lock(),
+        may_rest: rest::is_possible(context, voter),
     };
     if is_alone { Signs::default() } else { signs }
 }

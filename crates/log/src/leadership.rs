@@ -20,6 +20,7 @@ use xorcast_model::{NodeId, cbor};
 use crate::context::Context;
 use crate::lineage::{Opening, Turn};
 use crate::message::{LeaderInfo, Message, NoAnswer, Request};
+use crate::raft::rest::Wakefulness;
 use crate::raft::{Kind, LogId, Proposal, Replica, Vote};
 use crate::version::Engines;
 use crate::voter::Voter;
@@ -231,6 +232,13 @@ impl Leadership {
         }
     }
 
+    /// Whether no work is due. The leader then sends fewer heartbeats once the log is still, and its failure may take a second to notice.
+    pub fn allow_rest(&self, is_allowed: bool) {
+        if !self.lost.is_cancelled() {
+            self.voter.peers.rest.is_allowed.send_if_modified(|it| std::mem::replace(it, is_allowed) != is_allowed);
+        }
+    }
+
     /// For tests: to the voter that is furthest on.
     #[doc(hidden)]
     pub async fn step_down(&self) {
@@ -328,6 +336,10 @@ impl Leadership {
             }
             let round = (begun.fetch_add(1, Ordering::SeqCst) + 1, Instant::now());
             let sends = self.confirmations.may_send_round(self.context.pace.lasting_read_interval);
+            if !sends {
+                // A leader that rests has no heartbeat to wait for.
+                self.voter.peers.rest.state.send_if_modified(|it| std::mem::take(it) != Wakefulness::Awake);
+            }
             while self.voter.raft.ensure_linearizable(LinearizerOption::new(Some(Duration::ZERO), sends)).await.is_err()
             {
                 sleep(Duration::from_millis(20)).await;

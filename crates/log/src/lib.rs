@@ -13,7 +13,7 @@
 //! | `reach`, `crowding`, `tenure` | The rule by which the lead moves |
 //! | `releases`, `finder`, `gather`, `voter`, `old_job_ids`, `witness`, `compaction` | A box's parts |
 //! | `leadership`, `membership` | The leader's handle and its chores |
-//! | `parts`, `campaign`, `relief`, `incumbent`, `leader`, `succession`, `cold_start`, `founding`, `supervisor`, `service` | The tasks and handlers that join them |
+//! | `parts`, `campaign`, `relief`, `rest`, `incumbent`, `leader`, `succession`, `cold_start`, `founding`, `supervisor`, `service` | The tasks and handlers that join them |
 //! | `handle` | What the rest of a box uses |
 
 mod application;
@@ -44,6 +44,7 @@ mod raft;
 mod reach;
 mod releases;
 mod relief;
+mod rest;
 mod service;
 mod spare_witness;
 mod succession;

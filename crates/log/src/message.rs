@@ -186,6 +186,9 @@ pub enum Request {
     /// `()`. The sender was slow while it led, and has been sound since the receiver took over.
     #[n(25)]
     Recovered,
+    /// [`Appended`]. A heartbeat, after which the next may be long in coming.
+    #[n(26)]
+    SlowBeat(#[cbor(n(0), with = "foreign")] AppendEntriesRequest<Types>),
     /// What the errand says. The receiver takes it to the leader, with others.
     #[n(30)]
     Gather {
@@ -237,7 +240,7 @@ impl Message for Request {
     fn is_consensus(&self) -> bool {
         use Request::*;
         matches!(self, Append(_) | ShortAppend(_) | AppendParcel { .. } | Admit { .. } | Testify { .. })
-            || matches!(self, WatchSegment { .. } | Recovered)
+            || matches!(self, SlowBeat(_) | WatchSegment { .. } | Recovered)
             || matches!(
                 self,
                 Canvass { .. } | Vote { .. } | Support | Campaigning(_) | Offer { .. } | TransferLeader(_)

@@ -49,6 +49,13 @@ pub async fn answer(parts: Arc<Parts>, from: NodeId, request: Request) -> Bytes 
     let parts = &*parts;
     match request {
         Request::Append(request) => reply(append(parts, from, request).await),
+        Request::SlowBeat(request) => {
+            let appended = append(parts, from, request).await;
+            if matches!(appended, Ok(Appended::Through(_) | Appended::Conflict(..))) {
+                parts.context.note_rest(from);
+            }
+            reply(appended)
+        }
         Request::Vote { request, wakes_blank } => reply(vote(parts, request, wakes_blank).await),
         Request::Canvass { last } => reply(campaign::answer_canvass(parts, from, last).await),
         Request::Campaigning(candidate) => {

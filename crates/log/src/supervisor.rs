@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::Membership;
+use openraft::async_runtime::WatchReceiver;
 use openraft::entry::RaftEntry;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use xorcast_model::NodeId;
 
 use crate::context::Context;
@@ -21,7 +22,6 @@ use crate::voter::{LogState, Order, Voter};
 use crate::{campaign, compaction, incumbent, leader, witness};
 
 const RETRY: Duration = Duration::from_secs(2);
-const CHECK_EVERY: Duration = Duration::from_millis(250);
 
 /// Until the catalog is shut down. After a fault in Raft it starts again from the disk, as a restarted box would.
 pub async fn run(parts: Arc<Parts>) {
@@ -151,9 +151,8 @@ async fn start(context: &Arc<Context>, log: &Log, machine: &Machine) -> io::Resu
 }
 
 async fn until_stopped(voter: &Voter) -> io::Error {
-    // Raft does not answer while it waits for the disk.
-    while !matches!(timeout(CHECK_EVERY, voter.raft.is_initialized()).await, Ok(Err(_))) {
-        sleep(CHECK_EVERY).await;
-    }
+    // Raft's task holds the sender.
+    let mut changes = voter.raft.server_metrics();
+    while changes.changed().await.is_ok() {}
     io::Error::other(format!("Raft stopped: {:?}", voter.metrics(|metrics| metrics.running_state.clone())))
 }

@@ -43,6 +43,8 @@ const LONG_PROBATION: Duration = Duration::from_secs(60);
 /// A leader that commits nothing for so long has more trouble than its load.
 const PERSEVERING_STANDSTILL_MAX: Duration = Duration::from_secs(3);
 const PERSEVERANCE: Duration = Duration::from_secs(300);
+/// Of the log, before the leader rests. Files come in bursts.
+const STILL_MIN: Duration = Duration::from_secs(2);
 /// A wish waits for running jobs, unless there are always some.
 const WISH_WAIT_MAX: Duration = Duration::from_secs(30);
 
@@ -78,6 +80,8 @@ pub struct Signs {
     pub has_predecessor_recovered: bool,
     pub hand_over_age: Option<Duration>,
     pub wish: Option<Wish>,
+    /// No work is due, and no voter that is up has to catch up.
+    pub may_rest: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -103,6 +107,8 @@ pub enum Step {
         round: u32,
     },
     HandOver(NodeId),
+    /// [`Tenure::note_waking`] must follow.
+    Rest,
     /// It can commit nothing, and its heartbeats would keep the voters that still hear it from electing anyone.
     Resign,
 }
@@ -128,6 +134,7 @@ pub struct Tenure {
     calm: Option<Duration>,
     commits: Progress,
     syncs: Progress,
+    entries: Progress,
     /// In a row, and the latest until it has been used.
     failed_timings: u32,
     failed_timing: Option<Duration>,
@@ -150,6 +157,7 @@ impl Tenure {
             calm: None,
             commits: Progress(None, now),
             syncs: Progress(None, now),
+            entries: Progress(None, now),
             failed_timings: 0,
             failed_timing: None,
             offers_in_vain: 0,
@@ -165,6 +173,7 @@ impl Tenure {
         let (lags, fault) = (self.lags(signs, standstill), self.fault(signs, standstill, now));
         let is_cut_off =
             std::mem::take(&mut self.is_offer_unanswered) && standstill > self.pace.stretch(QUORUM_SILENCE_MAX);
+        let is_still = self.entries.standstill(signs.last, signs.may_rest, now) > self.pace.stretch(STILL_MIN);
         let wished = self.wished_successor(signs.wish, now);
         if is_cut_off
             || self.has_lost_voters(signs, now)
@@ -181,6 +190,9 @@ impl Tenure {
             None if !signs.is_starved && (lags || self.failed_timings > 0) => Step::TimeReach {
                 limit: self.sound_reach() * LIMITS[(self.failed_timings as usize).min(LIMITS.len() - 1)],
             },
+            None if is_still && !lags && signs.wish.is_none() && signs.last == signs.committed => {
+                return Some(Step::Rest);
+            }
             None => return None,
         };
         (self.rests_until, self.failed_timing) = (None, None);
@@ -195,6 +207,11 @@ impl Tenure {
             self.failed_timings = self.failed_timings.saturating_add(1);
             (self.failed_timing, self.rests_until) = (took, Some(now));
         }
+    }
+
+    /// Nothing has stood still meanwhile.
+    pub fn note_waking(&mut self, now: Instant) {
+        (self.commits.1, self.syncs.1, self.entries.1) = (now, now, now);
     }
 
     pub fn note_offer_in_vain(&mut self, was_answered: bool, now: Instant) {

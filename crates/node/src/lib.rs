@@ -34,6 +34,7 @@ mod push_receipt;
 mod queries;
 mod query_gate;
 mod recent_parts;
+mod rest;
 mod retention;
 mod runner;
 mod samples;

@@ -178,6 +178,7 @@ impl Node {
         node.spawn(node.live.clone().run());
         node.spawn(placement::run(node.clone()));
         crate::upgrade::start(&node);
+        node.spawn(crate::rest::allow_when_idle(node.clone()));
         crate::upkeep::start(&node, disk);
         Ok(node)
     }

@@ -9,6 +9,7 @@ mod harness;
 mod identity;
 mod lead;
 mod recovery;
+mod rest;
 mod sealing;
 mod split;
 mod strikes;

@@ -15,6 +15,7 @@ pub mod pulse;
 pub mod record;
 pub mod record_file;
 mod replica;
+pub mod rest;
 pub mod silence;
 pub mod standing;
 #[cfg(test)]

@@ -29,6 +29,7 @@ use super::foreign::Coded;
 use super::log::Log;
 use super::parcel::{Parcel, Part};
 use super::pulse::Pulse;
+use super::rest::Rest;
 use super::{Metrics, Snapshot, Types, Vote, notices};
 use crate::context::Context;
 use crate::message::{Appended, Ballot, NoAnswer, Request};
@@ -51,6 +52,7 @@ pub struct Peers {
     context: Arc<Context>,
     pub metrics: Arc<OnceLock<WatchReceiverOf<Types, Metrics>>>,
     pub pulse: Pulse,
+    pub rest: Rest,
     log: Log,
     campaign: Arc<Mutex<Option<Campaign>>>,
     transfers: Arc<Mutex<BTreeMap<NodeId, Transfer>>>,
@@ -72,8 +74,8 @@ struct Campaign {
 
 impl Peers {
     pub fn new(context: Arc<Context>, log: Log) -> Self {
-        let (metrics, pulse, campaign, transfers) = Default::default();
-        Self { context, log, metrics, pulse, campaign, transfers }
+        let (metrics, pulse, rest, campaign, transfers) = Default::default();
+        Self { context, log, metrics, pulse, rest, campaign, transfers }
     }
 
     pub fn has_advanced_since(&self, node: NodeId, since: Instant) -> bool {
@@ -204,13 +206,17 @@ impl Peer {
         // Entries may be long on their way, and a voter that needs a repeat may be too busy to read it.
         self.peers.pulse.note_call(self.node, Instant::now(), self.peers.context.pace.heartbeat);
         let mut sent = FuturesUnordered::new();
+        let beat = || match self.peers.rest.is_awake() {
+            true => Request::Append(request.clone()),
+            false => Request::SlowBeat(request.clone()),
+        };
         for repeats in 1..=HEARTBEAT_REPEATS_MAX {
-            sent.push(self.call(Request::Append(request.clone())));
+            sent.push(self.call(beat()));
             if let Ok(Some(answer)) = timeout(self.peers.context.pace.heartbeat * (1 << repeats), sent.next()).await {
                 return answer;
             }
         }
-        sent.push(self.call(Request::Append(request)));
+        sent.push(self.call(beat()));
         sent.next().await.unwrap_or(Err(NoAnswer::TimedOut))
     }
 

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_model::NodeId;
 use xorcast_net::Service;
 
+use super::rest::{Rest, Wakefulness};
 use crate::context::Context;
 
 const PULSE: Service = Service(18);
@@ -83,8 +84,20 @@ impl Pulse {
     }
 
     /// For one term.
-    pub async fn beat(&self, context: &Context) -> ! {
+    pub async fn beat(&self, context: &Context, rest: &Rest) -> ! {
         *self.0.lock() = State::default();
+        let mut state = rest.state.subscribe();
+        loop {
+            tokio::select! { biased;
+                _ = state.wait_for(|it| *it == Wakefulness::Resting).map(drop) => {}
+                never = self.beat_while_awake(context) => never,
+            }
+            state.wait_for(|it| *it != Wakefulness::Resting).map(drop).await;
+            self.0.lock().due_at.clear();
+        }
+    }
+
+    async fn beat_while_awake(&self, context: &Context) -> ! {
         let (pulse, link, heartbeat) = (self.clone(), context.link.clone(), context.pace.heartbeat);
         let version = context.version.subscribe();
         let beat = async move {

@@ -32,6 +32,8 @@ pub struct Silence {
     requested_at: Instant,
     /// The box that it waited for has said that it neither leads nor stands.
     is_released: bool,
+    /// Its last request said that it rests.
+    is_resting: bool,
     /// In the previous period of `MEMORY`, and in the present one.
     longest: [Duration; 2],
     period_began: Instant,
@@ -47,6 +49,7 @@ impl Silence {
             requests_open,
             requested_at: now,
             is_released,
+            is_resting: false,
             longest,
             period_began: now,
         }
@@ -64,12 +67,23 @@ impl Silence {
             self.longest = Default::default();
         }
         (self.requests_open, self.is_released, self.since) = (self.requests_open + 1, false, now);
+        self.is_resting = false;
+    }
+
+    /// Until its next request. It sends no pulses meanwhile, so it gets as long as a busy one.
+    pub fn note_rest(&mut self, from: NodeId) -> bool {
+        self.is_resting = self.last == Some(from);
+        self.is_resting
+    }
+
+    fn busy_max(&self) -> Duration {
+        BUSY_MAX.max(self.heartbeat.mul_f64(PATIENCE_IF_THIN))
     }
 
     /// Returns whether it is the box that this one waits for.
     pub fn hear_pulse(&mut self, from: NodeId, now: Instant) -> bool {
-        let busy_max = BUSY_MAX.max(self.heartbeat.mul_f64(PATIENCE_IF_THIN));
-        let is_awaited = self.last == Some(from) && (self.requests_open > 0 || now - self.requested_at < busy_max);
+        let is_awaited =
+            self.last == Some(from) && (self.requests_open > 0 || now - self.requested_at < self.busy_max());
         if is_awaited {
             self.learn(WAIT_FOR_A_PULSE, now);
             self.since = now;
@@ -85,7 +99,7 @@ impl Silence {
         // A longer one was an outage, and says nothing about the next heartbeat.
         let ended =
             Some(self.length(now)).filter(|it| (least..PATIENCE_MAX).contains(&it.div_duration_f64(self.heartbeat)));
-        self.longest[1] = self.longest[1].max(ended.unwrap_or_default());
+        self.longest[1] = self.longest[1].max(ended.filter(|_| !self.is_resting).unwrap_or_default());
     }
 
     /// Only a box that neither leads nor stands canvasses, so it is not worth waiting for, although it is up.
@@ -103,6 +117,9 @@ impl Silence {
     pub fn patience_left(&self, is_down: bool, now: Instant) -> Duration {
         if self.is_released {
             return Duration::ZERO;
+        }
+        if self.is_resting && !is_down {
+            return self.busy_max().saturating_sub(self.length(now));
         }
         let learned = self.longest[0].max(self.longest[1]).mul_f64(1.5) + self.heartbeat;
         let least = self.heartbeat.mul_f64(PATIENCE_MIN);

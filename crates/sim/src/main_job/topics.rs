@@ -38,7 +38,7 @@ impl Request {
 impl Topic {
     /// It takes files and receipts into the log, or the log's entries to the voters.
     pub fn is_listing(self) -> bool {
-        matches!(self, Self::Request(Request { service: LOG, kind: Some(0 | 3 | 9 | 15 | 30 | 31 | 33 | 34) }))
+        matches!(self, Self::Request(Request { service: LOG, kind: Some(0 | 3 | 9 | 15 | 26 | 30 | 31 | 33 | 34) }))
     }
 }
 
@@ -65,7 +65,7 @@ fn name(service: u8, kind: u8) -> &'static str {
     match (service, kind) {
         (8, _) => "pings",
         (10, _) => "what is overdue",
-        (LOG, 0 | 3 | 15 | 33 | 34) => "log: entries",
+        (LOG, 0 | 3 | 15 | 26 | 33 | 34) => "log: entries",
         (LOG, 1 | 2 | 13 | 14) => "log: votes",
         (LOG, 6) => "log: reports",
         (LOG, 7) => "log: who leads",
