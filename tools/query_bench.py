@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """Times queries on a local grid of 2 x 8 boxes through each interface, and checks every answer against DuckDB's.
 
-    query_bench.py PROGRAM DIR
+    query_bench.py PROGRAM DIR [METERS]
 
 The first run fills DIR with a day of readings and the main job's 96 results, and later runs use them again.
-Needs duckdb, curl, psql and 20 GB of disk.
+Needs duckdb, curl, psql and, for the default of 9,600 meters, 20 GB of disk.
 """
 
 import csv
@@ -20,9 +20,11 @@ from pathlib import Path
 import duckdb
 
 EXAMPLES = Path(__file__).resolve().parent.parent / "examples"
-BOXES, WINDOWS, FEEDERS, METERS, READING_GAP_S, REPEATS = 16, 96, 2400, 9600, 20, 9
+BOXES, WINDOWS, READING_GAP_S, REPEATS = 16, 96, 20, 9
+METERS = int(sys.argv[3]) if len(sys.argv) > 3 else 9600
+FEEDERS = METERS // 4
 WINDOW = dt.timedelta(minutes=15)
-PROGRAM, ROOT = (Path(path).resolve() for path in sys.argv[1:])
+PROGRAM, ROOT = (Path(path).resolve() for path in sys.argv[1:3])
 CLUSTER = ROOT / "cluster"
 
 
@@ -78,6 +80,8 @@ def queries(start: dt.datetime) -> dict[str, str]:
     return {
         "No table": "SELECT 1 AS one",
         "One meter at one time": f"SELECT kw FROM readings WHERE meter_id = 'M000042' AND ts = '{noon}'",
+        "One feeder's readings for six hours": f"""SELECT hour(ts) AS hour, max(kw) AS peak FROM readings
+            WHERE feeder_id = 'F0042' AND ts >= '{noon}' AND ts < '{noon + 24 * WINDOW}' GROUP BY 1 ORDER BY 1""",
         "One feeder in one result": f"""SELECT max(feeder_peak_kw) AS peak FROM results.load
             WHERE feeder_id = 'F0042' AND window_start = '{noon}'""",
         "A day's roll-up from results": f"""SELECT feeder_id, sum(kw_sum) AS kw FROM results.load

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Parser;
-use xorcast_workload::{Meters, Shape, TeraSort};
+use xorcast_workload::{Filing, Meters, Shape, TeraSort};
 
 #[derive(Parser)]
 struct Arguments {
@@ -24,15 +24,35 @@ struct Arguments {
     /// All but the last minute as Parquet
     #[arg(long = "compact")]
     is_compact: bool,
+    /// From one reading of a meter to the next
+    #[arg(long = "period", default_value_t = 1)]
+    period_s: usize,
+    /// Of all rows, in the last file
+    #[arg(long, default_value_t = 0.0)]
+    corrections_share: f64,
 }
 
 fn main() -> std::io::Result<()> {
-    let Arguments { dir, segments, nodes_per_segment, rows, shape, seed, terasort, is_compact } = Arguments::parse();
+    let Arguments {
+        dir,
+        segments,
+        nodes_per_segment,
+        rows,
+        shape,
+        seed,
+        terasort,
+        is_compact,
+        period_s,
+        corrections_share,
+    } = Arguments::parse();
     let written = if terasort {
         TeraSort { boxes: segments * nodes_per_segment, rows: rows as u64, seed }.write(&dir, &|_, _| ())?
     } else {
-        Meters { segments, nodes_per_segment, rows: rows as u64, shape, seed, boxes: None, is_compact }
-            .write(&dir, &|_, _| ())?
+        Meters { segments, nodes_per_segment, rows: rows as u64, shape, seed, boxes: None, is_compact }.write_as(
+            Filing { period_s, corrections_share, ..Filing::default() },
+            &dir,
+            &|_, _| (),
+        )?
     };
     println!("{} rows, {} bytes, {} files", written.rows, written.bytes, written.files);
     Ok(())

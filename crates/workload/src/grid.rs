@@ -12,7 +12,7 @@ use crate::meter::log_normal;
 use crate::random_for;
 
 pub(crate) const METER_NUMBERS: usize = 1_000_000_000;
-const FEEDERS_PER_BOX: usize = 6;
+pub(crate) const FEEDERS_PER_BOX: usize = 6;
 /// The feeder of rank k has meters in proportion to k to this power.
 const FEEDER_SIZE_EXPONENT: f64 = -0.6;
 /// Meters that a second box hears too, mostly one on the same segment.
@@ -29,6 +29,8 @@ pub enum Shape {
     Local,
     /// All to any box.
     Scattered,
+    /// Half to any box on its segment, and the rest to any at all. The segment of rank k has a load in proportion to 1 / k.
+    Uneven,
 }
 
 impl fmt::Display for Shape {
@@ -37,6 +39,7 @@ impl fmt::Display for Shape {
             Self::Metro => "metro",
             Self::Local => "local",
             Self::Scattered => "scattered",
+            Self::Uneven => "uneven",
         })
     }
 }
@@ -45,8 +48,9 @@ impl FromStr for Shape {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let found = [Self::Metro, Self::Local, Self::Scattered].into_iter().find(|shape| shape.to_string() == text);
-        found.ok_or_else(|| format!("{text:?} is not a shape: choose metro, local or scattered"))
+        let all = [Self::Metro, Self::Local, Self::Scattered, Self::Uneven];
+        let found = all.into_iter().find(|shape| shape.to_string() == text);
+        found.ok_or_else(|| format!("{text:?} is not a shape: choose metro, local, scattered or uneven"))
     }
 }
 
@@ -61,6 +65,12 @@ impl Site {
     /// The meter's and the feeder's.
     pub fn names(&self) -> [String; 2] {
         [format!("M{:09}", self.meter_number), format!("F{:04}", self.feeder_number)]
+    }
+
+    /// On one of these feeders, for this share of all meters. Every box that hears the meter draws the same.
+    pub fn switched(self, share: f64, feeders: usize, seed: u64) -> Self {
+        let random = &mut random_for(seed, "switch", self.meter_number);
+        if random.random_bool(share) { Self { feeder_number: random.random_range(0..feeders), ..self } } else { self }
     }
 }
 
@@ -81,7 +91,16 @@ pub(crate) fn lay_out(segments: usize, per_segment: usize, meters: usize, shape:
         Shape::Metro => (0.0, 0.9),
         Shape::Local => (0.8, 0.95),
         Shape::Scattered => (0.0, 0.0),
+        Shape::Uneven => (0.0, 0.5),
     };
+    let ranks = WeightedIndex::new((1..=segments).map(|rank| 1.0 / rank as f64)).expect("they are positive");
+    let anywhere = |random: &mut SmallRng| match shape {
+        Shape::Uneven => random.sample(&ranks) * per_segment,
+        _ => random.random_range(0..box_count),
+    };
+    if shape == Shape::Uneven {
+        own_boxes.fill_with(|| anywhere(random));
+    }
     let mut heard = vec![Vec::new(); box_count];
     for meter_number in index::sample(random, METER_NUMBERS, meters) {
         let feeder = random.sample(&sizes);
@@ -89,7 +108,7 @@ pub(crate) fn lay_out(segments: usize, per_segment: usize, meters: usize, shape:
         let node = match random.random::<f64>() {
             draw if draw < on_own_box => own_boxes[feeder],
             draw if draw < on_own_segment => beside(own_boxes[feeder], random),
-            _ => beside(random.random_range(0..box_count), random),
+            _ => beside(anywhere(random), random),
         };
         heard[node].push(site);
         if random.random_bool(ECHO_SHARE) {

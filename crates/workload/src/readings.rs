@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use xorcast_table::{ParquetWriter, Table, csv_header, write_csv_rows};
 
 use crate::folder::{Folder, Progress, Written, require};
-use crate::grid::{METER_NUMBERS, Shape, Site, lay_out};
+use crate::grid::{FEEDERS_PER_BOX, METER_NUMBERS, Shape, Site, lay_out};
 use crate::meter::Meter;
 use crate::{BARE_SCHEMA_SQL, FEEDER_LOAD_SQL, SCHEMA_SQL, WINDOW_S, WINDOW_START_UNIX_S, random_for, register};
 
@@ -54,11 +54,23 @@ pub struct Filing {
     pub file_s: usize,
     /// This share of each file's rows is from some window of the day before.
     pub late_share: f64,
+    /// About this share of all rows comes in the last file, as after an outage, and corrects readings of every minute.
+    pub corrections_share: f64,
+    /// This share of the meters is switched to another feeder half way through the window.
+    pub switched_share: f64,
 }
 
 impl Default for Filing {
     fn default() -> Self {
-        Self { start_unix_s: WINDOW_START_UNIX_S, window_s: WINDOW_S, period_s: 1, file_s: 60, late_share: 0.0 }
+        Self {
+            start_unix_s: WINDOW_START_UNIX_S,
+            window_s: WINDOW_S,
+            period_s: 1,
+            file_s: 60,
+            late_share: 0.0,
+            corrections_share: 0.0,
+            switched_share: 0.0,
+        }
     }
 }
 
@@ -96,6 +108,9 @@ impl Meters {
         require(filing.window_s.is_multiple_of(filing.file_s), "a file's seconds must divide the window's")?;
         require(WINDOW_S.is_multiple_of(filing.period_s), "the period must divide 900")?;
         require((0.0..=1.0).contains(&filing.late_share), "the share of late rows must be from 0 to 1")?;
+        require((0.0..=0.5).contains(&filing.corrections_share), "the share of corrections must be from 0 to 0.5")?;
+        require((0.0..=1.0).contains(&filing.switched_share), "the share of switched meters must be from 0 to 1")?;
+        require(!has_lookup || filing.switched_share == 0.0, "a lookup table gives each meter one feeder")?;
         let box_count = self.segments.saturating_mul(self.nodes_per_segment);
         let boxes = self.boxes.clone().unwrap_or(0..box_count);
         let meter_count = (self.rows / (WINDOW_S / filing.period_s) as u64).max(1);
@@ -122,9 +137,13 @@ impl Meters {
         Ok(folder.finish())
     }
 
+    fn feeders(&self) -> usize {
+        self.segments * self.nodes_per_segment * FEEDERS_PER_BOX
+    }
+
     fn write_box(
         &self,
-        Filing { start_unix_s, window_s, period_s, file_s, late_share }: Filing,
+        Filing { start_unix_s, window_s, period_s, file_s, late_share, corrections_share, switched_share }: Filing,
         node: usize,
         sites: &[Site],
         schema: &SchemaRef,
@@ -132,7 +151,10 @@ impl Meters {
     ) -> io::Result<()> {
         let random = &mut random_for(self.seed, "box", node);
         let mut meters: Vec<_> = sites.iter().map(|site| Meter::new(self.seed, site.meter_number)).collect();
-        let names: Vec<_> = sites.iter().map(Site::names).collect();
+        let switched = sites.iter().map(|site| site.switched(switched_share, self.feeders(), self.seed));
+        // A meter's second place has its names after the switch.
+        let names: Vec<_> = sites.iter().copied().chain(switched).map(|site| site.names()).collect();
+        let mut outage_random = random_for(self.seed, "outage", node);
         let mut arrivals: Vec<Vec<Arrival>> = (0..window_s).map(|_| Vec::new()).collect();
         let mut late_random = random_for(self.seed, "late", node);
         let mut late_s = || {
@@ -146,7 +168,11 @@ impl Meters {
                 if second.is_multiple_of(period_s) {
                     let mean_delay_s = MEAN_DELAY_S.max(period_s as f64 * MEAN_DELAY_PERIODS);
                     for (site, meter) in meters.iter_mut().enumerate() {
-                        send(meter.read(period_s), site, second, mean_delay_s, random, &mut arrivals);
+                        let (values, site) = (meter.read(period_s), site + sites.len() * (2 * second / window_s));
+                        send(values, site, second, mean_delay_s, random, &mut arrivals);
+                        if outage_random.random_bool(corrections_share / (1.0 - corrections_share)) {
+                            arrivals[window_s - 1].push(last_correction(values, site, second, &mut outage_random));
+                        }
                     }
                 }
                 let mut rows = std::mem::take(&mut arrivals[second]);
@@ -204,6 +230,11 @@ fn send(
         let arrival = Arrival { fraction, second: second as u16, revision, site: site as u32, values };
         arrivals[(second + delay_s as usize).min(arrivals.len() - 1)].push(arrival);
     }
+}
+
+fn last_correction(values: [i32; 3], site: usize, second: usize, random: &mut SmallRng) -> Arrival {
+    let values = values.map(|value| Some(value + random.random_range(-40..40)));
+    Arrival { fraction: random.random(), second: second as u16, revision: 2, site: site as u32, values }
 }
 
 fn batch(

@@ -10,7 +10,7 @@ use arrow::datatypes::TimestampMicrosecondType;
 use tempfile::tempdir;
 use xorcast_model::Window;
 use xorcast_table::Table;
-use xorcast_workload::{Meters, Shape, TeraSort, WINDOW};
+use xorcast_workload::{Filing, Meters, Shape, TeraSort, WINDOW};
 
 fn meters(shape: Shape) -> Meters {
     Meters { segments: 4, nodes_per_segment: 2, rows: 900_000, shape, seed: 7, boxes: None, is_compact: false }
@@ -147,4 +147,25 @@ fn bad_sizes_and_a_used_folder_are_refused() {
     assert!(write(Meters { boxes: Some(7..9), ..tiny.clone() }).is_err());
     write(tiny.clone()).unwrap();
     assert!(write(tiny).unwrap_err().to_string().contains("exists already"));
+}
+
+#[test]
+fn an_outage_corrects_every_minute_in_the_last_file_and_meters_switch_half_way() {
+    let (dir, filing) = (tempdir().unwrap(), Filing { period_s: 60, ..Filing::default() });
+    let filing = Filing { corrections_share: 0.25, switched_share: 0.1, ..filing };
+    Meters { rows: 150_000, ..meters(Shape::Metro) }.write_as(filing, dir.path(), &|_, _| ()).unwrap();
+    let (last, earlier): (BTreeMap<_, _>, _) = files(dir.path()).into_iter().partition(|it| it.0.ends_with("14.csv"));
+    let minutes = Vec::from_iter(rows(&last).filter(|(_, row)| row[3] == "2").map(|(_, row)| row[0]));
+    let share = minutes.len() as f64 / (rows(&last).count() + rows(&earlier).count()) as f64;
+    assert!((0.24..0.26).contains(&share) && BTreeSet::from_iter(minutes).len() == 15, "{share}");
+    assert!(rows(&earlier).all(|(_, row)| row[3] != "2"));
+    let feeders = BTreeSet::from_iter(rows(&earlier).map(|(_, row)| (row[1], row[2])));
+    assert!((10_850..11_100).contains(&feeders.len()), "{}", feeders.len());
+}
+
+#[test]
+fn an_uneven_grid_has_far_more_rows_on_its_first_segment_than_on_its_last() {
+    let mut counts = [0; 4];
+    rows(&made(&meters(Shape::Uneven))).for_each(|(node, _)| counts[node / 2] += 1);
+    assert!(counts[0] > 2 * counts[3], "{counts:?}");
 }

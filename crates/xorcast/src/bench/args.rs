@@ -46,7 +46,7 @@ pub struct Args {
     /// Read each meter this often, and have so many times more meters. It must divide 900
     #[arg(long, value_name = "SECONDS", default_value_t = 1)]
     pub period: usize,
-    /// metro, local or scattered
+    /// metro, local, scattered or uneven
     #[arg(long, default_value_t)]
     pub shape: Shape,
     /// Make all but the last minute as Parquet, in a seventh of the space
@@ -58,6 +58,12 @@ pub struct Args {
     /// On the ingest clock: spread this share of each file's rows over the day before
     #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
     pub late_share: f64,
+    /// This share of all rows comes in the last file, and corrects readings of every minute
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
+    pub corrections_share: f64,
+    /// This share of the meters moves to another feeder half way through the window
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
+    pub switched_share: f64,
     /// For the input and the faults
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -306,7 +312,8 @@ impl Args {
     }
 
     pub fn filing(&self) -> Filing {
-        Filing { period_s: self.period, file_s: self.file_seconds, late_share: self.late_share, ..Filing::default() }
+        let Self { period: period_s, file_seconds: file_s, late_share, corrections_share, switched_share, .. } = *self;
+        Filing { period_s, file_s, late_share, corrections_share, switched_share, ..Filing::default() }
     }
 
     /// This machine's, unless it has them all.
