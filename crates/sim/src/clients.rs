@@ -166,13 +166,15 @@ async fn read_output(world: &World<'_>, node: NodeId, job: &api::Job, patience: 
     Ok(())
 }
 
-/// Looks at the disks themselves. A disk that was lost after the job `began` is given the benefit of the doubt.
+/// Looks at the disks themselves. A disk or a pack that was lost after the job `began` is given the benefit of the doubt.
 pub fn check_copies(world: &World<'_>, job: &xorcast_catalog::Job, began: Option<Instant>) {
     let wanted = 2.max(world.scenario.s() + 1);
     for part in job.output().iter().flat_map(|output| &output.parts) {
         let name = pack_name(&part.object);
         let has_copy = |node: &NodeId| {
-            let is_excused = world.faults.borrow().disk_last_lost.get(node).is_some_and(|&at| Some(at) >= began);
+            let faults = world.faults.borrow();
+            let last_lost = faults.disk_last_lost.get(node).max(faults.pack_last_lost.get(&(*node, name.clone())));
+            let is_excused = last_lost.is_some_and(|&at| Some(at) >= began);
             is_excused || world.disks[node].files().iter().any(|it| it.name == name)
         };
         let copies = part.object.placement.keepers.iter().filter(|keeper| has_copy(&keeper.node)).count();

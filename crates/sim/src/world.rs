@@ -66,6 +66,8 @@ pub struct Faults {
     /// Wiped, rolled back or damaged.
     pub disk_lost: BTreeSet<NodeId>,
     pub disk_last_lost: BTreeMap<NodeId, Instant>,
+    /// Single packs that were taken from a disk, by name.
+    pub pack_last_lost: BTreeMap<(NodeId, String), Instant>,
     /// From any fault but a partition.
     pub last_relieved: BTreeMap<NodeId, Instant>,
     /// The boxes that each set apart, and when it ended.

@@ -125,6 +125,7 @@ impl Service<'_> {
         let keeper = self.world.pick(&object.placement.keepers).node;
         self.note(format_args!("{keeper} loses a pack of the result of {window}"));
         self.world.history.count("fault: LostPack");
+        self.world.faults.borrow_mut().pack_last_lost.insert((keeper, pack_name(object)), Instant::now());
         self.world.disks[&keeper].mount().remove(&pack_name(object)).await.is_ok()
     }
 
