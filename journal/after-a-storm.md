@@ -1,6 +1,6 @@
 # After a storm
 
-The [storm benchmark](../docs/operations/performance.md#in-a-storm) kept its deadlines during the storm, and missed the first slot after it. The leader's log showed two causes.
+The [storm benchmark](figures-of-0.4.0-to-0.7.0.md#in-a-storm) kept its deadlines during the storm, and missed the first slot after it. The leader's log showed two causes.
 
 - Soundings called busy segments poor, and each time others. Every new verdict cancelled the window's job, eight times in all. A job without a segment that the rounds had must run whole, which makes more segments busy.
 - A revision that added a returned segment to an older window ran for 40 s, through the next close. Increments did not heed suspension.

@@ -46,7 +46,7 @@ The result reached its client 0.9 s after the commit, in both runs. The leader w
 
 ## Last runs
 
-Their question: **what are the worst windows, with the leader struck too, and in a storm?** [Performance](../docs/operations/performance.md) has the figures. They are bad.
+Their question: **what are the worst windows, with the leader struck too, and in a storm?** [A later page](figures-of-0.4.0-to-0.7.0.md) has the figures. They are bad.
 
 - A run of two windows was lost. Its first job ended within 16 s of the pin, but the benchmark's machines then swapped their figures through the grid, and one timed out. Those reads take 2 MB each from the leader.
 - With the leader struck, the window had five leaders and 12 jobs in 90 s, and none became final. Two of those leaders stopped hearing their voters. Soundings blamed a changing set of segments, so each job left out other files, and was overtaken by the next.

@@ -94,5 +94,5 @@ by 1.2 and 2.2 s, and all of the spread is the map's share of the processors. Wi
 benchmark itself took 12.2, 18.2 and 20.7 s at r=8 (52bf45e; it was stopped before the last answer was checked).
 
 Then 0.2.0 (caf3321) and 5757533 ran in turn, three times each, on a machine that ran nothing else. The medians went from 29.8 to 29.3 s
-at r=3, from 19.2 to 16.8 s at r=5, and from 11.6 to 9.9 s at r=8. [The manual](../docs/operations/performance.md#terasort) quotes those runs.
+at r=3, from 19.2 to 16.8 s at r=5, and from 11.6 to 9.9 s at r=8. [A later page](figures-of-0.4.0-to-0.7.0.md#terasort) quotes those runs.
 On another quiet machine, f4fe614 took 16.5, 16.5 and 16.6 s at r=5, and 9.5, 10.2 and 10.2 s at r=8.
