@@ -46,6 +46,33 @@ A job that commits delays the final one by all its time, so it matters more not 
 
 A first job is still cancelled for one that [leaves input out](deadlines.md).
 
+## A final job behind a provisional one
+
+On [2,000 real boxes](large-grid.md) a new leader pinned a job without two files, 1.5 s into its grace, and the final job waited 5.4 s behind it. Only two things end a grace early: the boxes are down, or they *straggle*.
+A box that is short of processor time says so in its answer to a ping, and at a close the last ones to deliver all are. The wait for files that are being stored was asked only after the grace, so it never came into play.
+That run's log does not say which of the two it was. The leader now logs why its wait ended, and which boxes were last.
+
+`xorcast-sim main-job --files 4 --file-gap 8 --spools --faults 3% --strike-leader --cores 0.045 --laggards 2` shows the same, in each of seeds 0 to 4. Times are from the close, as median; worst.
+
+| Option | Jobs | First result, s | Final result, s |
+|---|---|---|---|
+| Before | 2 | 5.3; 6.0 | 6.6; 7.4 |
+| The final job goes beside the first, and no box is asked whether it is delivering | 2 | 5.4; 5.7 | 6.1; 6.3 |
+| That, and a box is given up on only once it says that it is not delivering. Chosen | 1 | 6.2; 6.6 | 6.2; 6.6 |
+| Cancel the first job, or suspend it | Not built. The first result would then hang on the very files that are late | | |
+
+**Wrong guess: that a provisional job is all waste.** The cells work ahead only once every segment has its last layer, so here the provisional job does the exchange that the final one needs.
+The wait stays all the same. On 2,000 boxes the last file is listed at about the end of the grace, so most windows would have two jobs a moment apart, and the window that had two took 18% more processor time.
+
+A final job shares the grid with the first for 5 s at most. If it is the quicker, it has the log cancel the first before it commits, so that no older revision commits after a newer one.
+
+Two causes were found for boxes that reach a new leader seconds late. Each has a test, and neither is known to be that run's.
+
+| Cause | Before | After |
+|---|---|---|
+| A receipt waits at its gatherer for company, and looked at that box only after 1.1 s. At the next gatherer, or under the next leader, it waited for a file that had long gone ahead | 1.13 s after its file, on 80 segments | Under 0.3 s |
+| A box that seemed down at the election was told of it only 10 s later. By itself it waits 0.7 s before it asks around, and 2.3 s on 2,000 boxes | 0.74 s after its return, on 40 boxes | Under 0.6 s |
+
 ## The survey
 
 A survey that nobody asked for now waits for the jobs that its leader found, and for the first schedule's close. That is limited to 30 s for each survey, since a job that cannot end may be one whose input is being lost.

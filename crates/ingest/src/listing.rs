@@ -37,6 +37,8 @@ impl Digests {
 
 impl Ingester {
     pub async fn take_in(&self, table: &str, mut intake: Intake) -> Result<Applied> {
+        // So that a leader which asks waits for a receipt too.
+        let _hold = self.vault.hold_puts();
         // Version 1's entries are those that 0.6.0 would write.
         let deliveries = match &mut intake {
             Intake::Deliver(delivery) => std::slice::from_mut(delivery),

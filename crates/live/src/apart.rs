@@ -33,7 +33,7 @@ impl Request for SetApart {
 struct PassOver(#[n(0)] BTreeSet<SegmentId>);
 
 impl Request for PassOver {
-    const SERVICE: Service = Service(110);
+    const SERVICE: Service = Service(171);
     type Reply = ();
 }
 

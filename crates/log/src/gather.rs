@@ -12,7 +12,7 @@ use futures::StreamExt;
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use xorcast_model::NodeId;
 use xorcast_model::cbor::{self, Cbor};
 use xorcast_net::{CallError, Class};
@@ -39,6 +39,9 @@ const PATIENT_SEARCHES: u32 = 4;
 const EXPECTED_FOR: Duration = Duration::from_secs(5);
 /// With fewer on other segments, the leader may as well send them its own segment's batches.
 const FAR_VOTERS_MIN: usize = 4;
+/// Longer than an election takes.
+const SLOW_TRIP: Duration = Duration::from_millis(1_500);
+const TRIES_TOLD_MAX: usize = 12;
 
 /// How soon the leader's answer is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -103,12 +106,52 @@ impl Errand {
     }
 }
 
-/// Has a gatherer run the errand. Only the leader's own refusal comes back, or this box's own failure to reach it. A
-/// command is marked as a repeat once it has been sent.
-pub async fn send<T: Cbor>(context: &Context, leader: NodeId, errand: &Mutex<Errand>) -> Result<T, NoAnswer> {
+/// An errand, through all its tries and leaders.
+pub struct Trip {
+    errand: Errand,
+    began: Instant,
+    /// The first few, each with its time, its gatherer and its leader.
+    tries: Vec<(Duration, NodeId, NodeId)>,
+}
+
+impl Trip {
+    pub fn new(errand: Errand) -> Mutex<Self> {
+        Mutex::new(Self { errand, began: Instant::now(), tries: Vec::new() })
+    }
+
+    /// A command is marked as a repeat once it has been sent. What was to follow it may then have gone ahead.
+    fn next_try(&mut self, gatherer: NodeId, leader: NodeId) -> Request {
+        let errand = self.errand.clone();
+        if let Errand::Propose(command, haste) = &mut self.errand {
+            command.is_repeat = true;
+            *haste = if *haste == Haste::MoreFollows { Haste::Prompt } else { *haste };
+        }
+        if self.tries.len() < TRIES_TOLD_MAX {
+            self.tries.push((self.began.elapsed(), gatherer, leader));
+        }
+        Request::Gather { leader, errand }
+    }
+
+    /// A result may have waited for it.
+    pub fn tell_if_slow(&self, context: &Context) {
+        let (took, grid) = (self.began.elapsed(), context.link.grid());
+        if matches!(self.errand, Errand::Propose(_, Haste::Prompt | Haste::MoreFollows))
+            && took >= context.pace.stretch(SLOW_TRIP)
+        {
+            let told = |&(at, gatherer, leader): &(Duration, _, _)| {
+                format!("at {} through {} to {}", at.as_millis(), grid.name(gatherer), grid.name(leader))
+            };
+            let tries = self.tries.iter().map(told).join(", ");
+            tracing::info!(ms = took.as_millis(), tries, "a listing or a receipt took long to reach the log");
+        }
+    }
+}
+
+/// Has a gatherer run the errand. Only the leader's own refusal comes back, or this box's own failure to reach it.
+pub async fn send<T: Cbor>(context: &Context, leader: NodeId, trip: &Mutex<Trip>) -> Result<T, NoAnswer> {
     let (link, grid, me) = (&context.link, context.link.grid(), context.link.id());
-    let is_prompt = !matches!(*errand.lock(), Errand::Ask(_, Haste::Unhurried));
-    let unwatched = match *errand.lock() {
+    let is_prompt = !matches!(trip.lock().errand, Errand::Ask(_, Haste::Unhurried));
+    let unwatched = match trip.lock().errand {
         Errand::Ask(_, Haste::Unhurried) => 2 * context.pace.poll_interval,
         Errand::Propose(_, haste @ Haste::MoreFollows) => linger(context.pace, haste) + 3 * context.pace.heartbeat,
         Errand::Propose(_, haste @ Haste::Unhurried) => {
@@ -120,22 +163,26 @@ pub async fn send<T: Cbor>(context: &Context, leader: NodeId, errand: &Mutex<Err
     // A segment's first boxes are its monitor and its voters.
     gatherers.retain(|&node| node >= me && link.keeps_pace(node));
     gatherers.extend((grid.segment_of(leader) == grid.segment_of(me)).then_some(leader));
-    gatherers.retain(|_| errand.lock().bytes() <= SHARED_BYTES_MAX);
+    gatherers.retain(|_| trip.lock().errand.bytes() <= SHARED_BYTES_MAX);
     let mut gatherers = gatherers.into_iter().rev().take(GATHERERS_TRIED_MAX);
     let mut patience = (context.pace.stretch(PATIENCE) + context.pace.search * PATIENT_SEARCHES).max(2 * unwatched);
     loop {
-        let (gatherer, request) =
-            (gatherers.next().unwrap_or(me), Request::Gather { leader, errand: errand.lock().clone() });
-        if let Errand::Propose(command, _) = &mut *errand.lock() {
-            command.is_repeat = true;
-        }
+        let gatherer = gatherers.next().unwrap_or(me);
+        let request = trip.lock().next_try(gatherer, leader);
         let call = context.call(gatherer, Class::Control, &request);
         if [me, leader].contains(&gatherer) {
             return call.await;
         }
         let lags = async {
-            sleep(unwatched).await;
-            link.straggles(gatherer).await
+            // Another errand may find that out sooner.
+            let found_out = async {
+                while link.keeps_pace(gatherer) {
+                    sleep(context.pace.heartbeat).await;
+                }
+            };
+            if timeout(unwatched, found_out).await.is_err() {
+                link.straggles(gatherer).await;
+            }
         };
         tokio::select! { biased;
             answer = call => match answer {

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -270,8 +269,9 @@ impl ReplicatedLog {
     }
 
     async fn run_errand<T: Cbor>(&self, errand: Errand, deadline: Instant) -> Result<T> {
-        let errand = Mutex::new(errand);
-        self.until_answered(|leader| gather::send(&self.context, leader, &errand), deadline).await
+        let trip = gather::Trip::new(errand);
+        let answer = self.until_answered(|leader| gather::send(&self.context, leader, &trip), deadline).await;
+        answer.inspect(|_| trip.lock().tell_if_slow(&self.context))
     }
 
     async fn until_answered<T, F>(&self, call: impl Fn(NodeId) -> F, deadline: Instant) -> Result<T>

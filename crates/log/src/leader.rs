@@ -188,13 +188,30 @@ async fn announce(context: &Context, leadership: &Leadership) -> ! {
     loop {
         news.mark_unchanged();
         finder::accept(context, leadership.info());
-        let others: Vec<NodeId> = context.link.grid().nodes().filter(|&node| node != context.link.id()).collect();
         let interval = context.pace.stretch(finder::ANNOUNCE_EVERY);
-        let told = context.survey_by_segment::<()>(interval, &others, &Request::Announce(leadership.info()));
         tokio::select! { biased;
-            _ = async { tokio::join!(biased; told.count(), sleep(interval)) } => {}
+            _ = async { tokio::join!(biased; timeout(interval, tell_all(context, leadership)), sleep(interval)) } => {}
             _ = async { tokio::join!(biased; news.changed(), sleep(context.pace.stretch(NEWS_EVERY))) } => {}
         }
+    }
+}
+
+/// A box that was away for a moment is told once it is back. By itself it would wait for seconds before it asked around.
+async fn tell_all(context: &Context, leadership: &Leadership) {
+    let mut untold = BTreeSet::from_iter(context.link.grid().nodes().filter(|&node| node != context.link.id()));
+    let (mut asked, mut health) = (Vec::from_iter(untold.iter().copied()), context.link.health());
+    loop {
+        let request = Request::Announce(leadership.info());
+        let mut replies =
+            context.survey_by_segment::<()>(context.pace.stretch(finder::ANNOUNCE_EVERY), &asked, &request);
+        while let Some((node, ())) = replies.next().await {
+            untold.remove(&node);
+        }
+        untold.retain(|&node| !context.link.is_up(node));
+        if untold.is_empty() || health.wait_for(|it| !untold.is_subset(&it.down)).await.is_err() {
+            return;
+        }
+        asked = untold.iter().copied().filter(|&node| context.link.is_up(node)).collect();
     }
 }
 

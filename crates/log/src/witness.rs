@@ -305,7 +305,8 @@ pub async fn ask_about(
         match way {
             Way::Direct => context.call(leader.node_id, Class::Control, &request).await,
             Way::Gathered => {
-                gather::send(context, leader.node_id, &Errand::ask(context, &request, Haste::Prompt).into()).await
+                let trip = gather::Trip::new(Errand::ask(context, &request, Haste::Prompt));
+                gather::send(context, leader.node_id, &trip).await
             }
         }
     };

@@ -262,8 +262,15 @@ impl Link {
                 Some(request) => handler(from, request).boxed(),
                 None => std::future::ready(Bytes::new()).boxed(),
             };
-            handlers.calls.insert(service, Arc::new(answer));
+            let had_one = handlers.calls.insert(service, Arc::new(answer)).is_some();
+            handlers.replaced.extend(had_one.then_some(service));
         }
+    }
+
+    /// For tests: numbers that two parts of a box have taken. Only the later part is answered.
+    #[doc(hidden)]
+    pub fn services_served_twice(&self) -> Vec<Service> {
+        self.shared().handlers.read().replaced.clone()
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {

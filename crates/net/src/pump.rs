@@ -33,6 +33,7 @@ pub struct Handlers {
     pub calls: BTreeMap<Service, Handler>,
     pub on_own_thread: BTreeMap<Service, Handler>,
     pub sprays: BTreeMap<Service, SprayHandler>,
+    pub replaced: Vec<Service>,
 }
 
 /// Each call or spray under way has a channel for its replies, which closes when the link stops.

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::try_join3;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Command, Job, Leadership, PinnedInput, Refusal, State, Yardstick};
+use xorcast_catalog::{Command, Job, Leadership, PinnedInput, Refusal, SCHEDULER, Stamp, State, Yardstick};
 use xorcast_model::{Digest, JobError, JobStats, Output, wire};
 
 use crate::Node;
@@ -46,6 +46,10 @@ pub(crate) async fn run_job(node: Node, lead: Leadership, job: Job, turn: Turn) 
         let work = try_join3(compute(&node, &lead, &job, &turn), have_witnessed(&lead, &job), yardstick(&lead, &job));
         let outcome = AssertUnwindSafe(work).catch_unwind().await;
         let outcome = outcome.unwrap_or_else(|_| Err(JobError::Query("the coordinator met a bug: see its log".into())));
+        if let Ok(((_, stats), ..)) = &outcome {
+            tracing::info!(job = ?job.id, seconds = ?stats.seconds, "computed");
+            end_overtaken_jobs(&node, &lead, &job).await;
+        }
         let (attempt, unix_ms) = (job.attempt, node.best_unix_ms());
         let mut command = match outcome {
             Ok(((output, stats), (), yardstick)) => {
@@ -71,6 +75,18 @@ pub(crate) async fn run_job(node: Node, lead: Leadership, job: Job, turn: Turn) 
         tracing::warn!(job = ?job.id, %refusal, "the commit was refused");
         node.worker.release(key_of(&job));
         sleep(RETRY_DELAY_MAX).await;
+    }
+}
+
+/// A final job may finish before its window's first. That one must not commit afterwards, so the log ends it beforehand.
+async fn end_overtaken_jobs(node: &Node, lead: &Leadership, job: &Job) {
+    let is_overtaken = |it: &&Job| job.slot().is_some() && it.slot() == job.slot() && it.revision < job.revision;
+    while let Some(id) = lead.state(|state| state.running_jobs().find(is_overtaken).map(|it| it.id.clone())) {
+        tracing::info!(job = ?id, by = ?job.id, "overtaken");
+        let by = Stamp { who: SCHEDULER.to_owned(), unix_ms: node.best_unix_ms() };
+        if lead.propose(Command::Cancel { job: id, by }).await.is_err() {
+            sleep(RETRY_DELAY_MIN).await;
+        }
     }
 }
 

@@ -13,7 +13,7 @@ pub const STORE_RESULTS: Service = Service(83);
 pub const WRITE_VOLUME: Service = Service(140);
 pub const RUN_BATCH: Service = Service(141);
 pub const FREE_BYTES: Service = Service(90);
-// 100 to 107 are those of live results.
+// 100 to 107, 109 and 171 are those of live results, and 110 to 119 those of jobs.
 pub const HELD_JOB: Service = Service(108);
 pub const STAGED: Service = Service(121);
 // 120 and 122 to 124 are those of streams, and 125 carries rosters.
@@ -22,4 +22,4 @@ pub const WARNINGS: Service = Service(158);
 pub const WARNING_ERRANDS: Service = Service(159);
 pub const STEWARD: Service = Service(160);
 pub const WRITE_OFF: Service = Service(161);
-// 162 is that of restored notes, and 163 and 164 are the vault's.
+// 162 is that of restored notes, and 163, 164 and 170 are the vault's.

@@ -22,6 +22,9 @@ const JOBS_AT_ONCE_MAX: usize = 2;
 const WAIT_MAX: Duration = Duration::from_secs(30);
 /// A job that has run for so long is a long one.
 const TRIAL: Duration = Duration::from_secs(2);
+/// For so long a final job runs beside its window's first. That is enough if rounds have done the most, and it is all
+/// that a long first job has to share.
+const BESIDE_MAX: Duration = Duration::from_secs(5);
 /// A map goes on when its job is suspended, so a large job would take more than its trial.
 const TRIAL_BYTES_MAX: u64 = 32 << 20;
 
@@ -130,5 +133,9 @@ fn admitted(jobs: &[Queued], schedules: &[RankedSchedule], closing: Option<usize
     let oldest = [&scheduled, &queries].map(|kind| kind.iter().copied().find(|&it| Some(it) != front));
     let overdue =
         oldest.into_iter().flatten().filter(|&it| jobs[it].career.age >= patience && !(place == 0 && keeps_up));
-    front.into_iter().chain(best.filter(|&it| jobs[it].place < place)).chain(overdue).collect()
+    let is_beside = |&it: &usize| {
+        front.is_some_and(|front| jobs[front].job.slot() == jobs[it].job.slot()) && jobs[it].career.has_run < BESIDE_MAX
+    };
+    let beside = scheduled.iter().copied().filter(is_beside);
+    front.into_iter().chain(beside).chain(best.filter(|&it| jobs[it].place < place)).chain(overdue).collect()
 }

@@ -2,9 +2,10 @@
 //!
 //! All of this is guesswork. It decides when a job starts, and never what its result is called.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -15,12 +16,12 @@ use xorcast_vault::is_storing_input;
 
 use crate::backlogs::Backlogs;
 use crate::deadline::{Deadline, grace_ms};
+use crate::progress::Progress;
 
 /// Files are still flowing until none has come for this many of their usual intervals, or for the next, if that is more.
 const QUIET_INTERVALS: i64 = 4;
 const QUIET_MS_MIN: i64 = 1_000;
-/// The last few files are waited for so much longer while their boxes say that they are storing them. A job without them would
-/// only hold up the final one.
+/// No box is given up on for so long while it says that it is delivering. A job without its file would only make more work.
 const STORING_TIME_MAX: Duration = Duration::from_secs(8);
 const STORING_ANSWER_WAIT: Duration = Duration::from_secs(1);
 const STORING_ASK_INTERVAL: Duration = Duration::from_millis(300);
@@ -42,20 +43,24 @@ struct Flow {
     arrivals: i64,
     last_arrival_unix_ms: i64,
     is_flowing: bool,
-    /// From when the flow first seems to have ended, until none of the boxes is storing anything.
+    /// From when the flow first seems to have ended, until each of the last boxes has said that it is storing nothing.
     storing: Option<AbortOnDropHandle<()>>,
+    progress: Progress,
 }
 
-async fn while_any_is_storing(link: Link, boxes: Vec<NodeId>) {
-    let is_storing = async |&node: &NodeId| {
-        timeout(STORING_ANSWER_WAIT.mul_f64(link.slowness()), is_storing_input(&link, node)).await == Ok(true)
-    };
+async fn while_storing(link: Link, node: NodeId) {
     let asking = async {
-        while join_all(boxes.iter().map(is_storing)).await.contains(&true) {
+        while timeout(STORING_ANSWER_WAIT.mul_f64(link.slowness()), is_storing_input(&link, node)).await == Ok(true) {
             sleep(STORING_ASK_INTERVAL).await;
         }
     };
     _ = timeout(STORING_TIME_MAX, asking).await;
+}
+
+/// At a close every box is busy, and the last few are the busiest. So slow answers alone say nothing of their files.
+async fn until_slow_with_empty_hands(link: Link, node: NodeId) {
+    link.keeps_straggling(node).await;
+    while_storing(link, node).await;
 }
 
 impl Flow {
@@ -83,7 +88,7 @@ pub(crate) struct Arrivals {
     pub led_since_unix_ms: Option<i64>,
     pub backlogs: Backlogs,
     flows: BTreeMap<(String, Window), Flow>,
-    /// Each ends once its box is found slow, and has the files that the box owed when it began.
+    /// Each ends once its box is given up on, and has the files that the box owed when it began.
     watches: BTreeMap<NodeId, (u32, AbortOnDropHandle<()>)>,
 }
 
@@ -96,27 +101,33 @@ impl Arrivals {
     }
 
     pub fn note(&mut self, awaited: &[Awaited], link: &Link, faults_max: usize, now_unix_ms: i64) {
+        // Only the last few are asked or watched. To ping hundreds would take the air that their files need.
+        let are_few = |window: &&Awaited| window.boxes.len() <= 2 * faults_max;
         let mut earlier = std::mem::take(&mut self.flows);
         for window in awaited {
             let key = (window.schedule.clone(), window.window);
             let mut flow = earlier.remove(&key).unwrap_or_default();
             flow.note(window, faults_max, now_unix_ms);
-            if !flow.is_flowing && !flow.files.is_empty() && now_unix_ms >= window.grace_end_unix_ms {
-                let ask = || tokio::spawn(while_any_is_storing(link.clone(), flow.files.keys().copied().collect()));
+            flow.progress.note(window.boxes.keys().copied().collect(), link, now_unix_ms - window.close_unix_ms);
+            let last = if are_few(&window) { &window.boxes } else { &flow.files };
+            if !flow.is_flowing && !last.is_empty() && now_unix_ms >= window.grace_end_unix_ms {
+                let ask = || tokio::spawn(join_all(last.keys().map(|&it| while_storing(link.clone(), it))).map(drop));
                 flow.is_flowing = !flow.storing.get_or_insert_with(|| AbortOnDropHandle::new(ask())).is_finished();
             }
             self.flows.insert(key, flow);
         }
-        // Only the last few are watched. Pinging hundreds would take the air that their files need.
-        let few = awaited.iter().filter(|it| it.boxes.len() <= 2 * faults_max);
-        let watched: BTreeMap<_, _> = few.flat_map(|it| it.boxes.clone()).collect();
+        for ((schedule, window), Flow { progress, .. }) in earlier {
+            let slow = BTreeSet::from_iter(self.watches.keys().copied().filter(|&it| self.is_slow(it)));
+            tracing::info!(schedule, %window, "the wait for the last files is over: {}", progress.describe(link, &slow));
+        }
+        let watched: BTreeMap<_, _> = awaited.iter().filter(are_few).flat_map(|it| it.boxes.clone()).collect();
         // A box that was only busy is judged anew when it has delivered a file, or when the verdict is old.
         self.watches.retain(|&node, (owed, watch)| {
             watched.get(&node).is_some_and(|files| files >= owed) && !(watch.is_finished() && link.keeps_pace(node))
         });
         for (node, files) in watched {
-            let watch = || (files, AbortOnDropHandle::new(tokio::spawn(link.keeps_straggling(node))));
-            self.watches.entry(node).or_insert_with(watch);
+            let watch = || AbortOnDropHandle::new(tokio::spawn(until_slow_with_empty_hands(link.clone(), node)));
+            self.watches.entry(node).or_insert_with(|| (files, watch()));
         }
     }
 

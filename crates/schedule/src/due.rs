@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use xorcast_catalog::{
-    Command, Gaps, Job, JobOptions, JobState, RankedSchedule, SCHEDULER, ScheduleChange, Shortfall, Source, Stamp,
-    State, Submission, schedule_behind, scheduled_id, window_after,
+    Command, Gaps, Job, JobOptions, JobState, RankedSchedule, Rule, SCHEDULER, ScheduleChange, Shortfall, Source,
+    Stamp, State, Submission, schedule_behind, scheduled_id, window_after,
 };
 use xorcast_model::engine::STAGE_SEMANTICS;
 use xorcast_model::{Grid, Moment, NodeId, Window};
@@ -220,6 +220,9 @@ impl Outlook<'_> {
         let skips_slow = reason != Reason::Behind && self.may_skip_slow(&obstacles, result, is_late);
         let left_out_from = if skips_slow { Access::Slow } else { Access::Unreadable };
         let leave_out = obstacles.gaps(left_out_from);
+        if history.running().is_some() && (obstacles.has(Access::Unreadable) || is_late) {
+            return None;
+        }
         let is_behind = !skips_slow && obstacles.has(Access::Slow) && (is_late || result.is_some());
         let has_rows = |(table, rows): &(&String, u64)| match schedule_behind(table) {
             _ if !leave_out.is_empty() => obstacles.leave_rows(left_out_from),
@@ -279,10 +282,13 @@ impl Outlook<'_> {
             let is_due = has_files && (is_newest || !self.awaits_backlog(closed, gaps, None));
             return (is_due && !self.expects_results(closed, gaps, grace_end_unix_ms)).then_some(Reason::Owed);
         };
+        if let Some(running) = history.running() {
+            let may_go_beside = running.id == last.id && gaps.is_empty() && self.may_be_overtaken(closed, running);
+            return may_go_beside.then_some(Reason::BecameFinal);
+        }
         // A job that tried in vain to read what the result lacks is no reason to make that result again.
         let was_partial = !history.is_backfilling() && history.result().is_some_and(is_partial);
         match history.ending(last) {
-            Ending::Running => return None,
             _ if history.is_backfill_due() => return Some(Reason::Owed),
             Ending::Unreadable(unix_ms) if !self.has_passed(unix_ms, RETRY_DELAY_MS) => return None,
             Ending::Interrupted | Ending::Unreadable(_) if !was_partial => return Some(Reason::Owed),
@@ -327,6 +333,21 @@ impl Outlook<'_> {
         let may_wait = !closed.is_recent || pinned.missing_boxes.len() > self.faults_max;
         let is_due = is_far_better || self.has_passed(last.submitted.unix_ms, delay_ms);
         (is_due && !(may_wait && self.awaits_backlog(closed, gaps, Some(pinned)))).then_some(Reason::Refresh)
+    }
+
+    /// Whether the window's final job may start beside this first one. The cells have mostly worked ahead on all files, so
+    /// it may well be the quicker of the two. A leader of 0.7.0 could commit them in the wrong order.
+    fn may_be_overtaken(&self, closed: &ClosedWindow, job: &Job) -> bool {
+        let ClosedWindow { of, history, is_recent, .. } = closed;
+        *is_recent
+            && job.is_provisional()
+            && !is_partial(job)
+            && history.result().is_none()
+            && history.jobs.iter().filter(|it| it.is_running()).count() == 1
+            && self.state.has_present_query(of, job)
+            && job.format == of.schedule.format
+            && job.pin.range == of.range(closed.window)
+            && self.state.rules().has(Rule::ShortPath)
     }
 
     /// Nothing waits for a poor segment. Only a leader sees files come.
@@ -483,7 +504,7 @@ pub(crate) fn is_owed_a_job(state: &State, of: &RankedSchedule, window: Window) 
         _ => 0,
     });
     tries.fold(0, i64::saturating_add) < VAIN_TRIES_MS_MAX
-        && (history.jobs.iter().any(|job| job.is_running()) || in_the_end.submission(&closed).is_some())
+        && (history.running().is_some() || in_the_end.submission(&closed).is_some())
 }
 
 /// The windows that a job reads.

@@ -59,6 +59,11 @@ impl<'a> History<'a> {
         self.result.as_deref()
     }
 
+    /// The newest, if a final job has gone beside the first.
+    pub fn running(&self) -> Option<&Job> {
+        self.jobs.iter().map(|job| &**job).find(|job| job.is_running())
+    }
+
     pub fn ending(&self, job: &Job) -> Ending {
         match &job.state {
             JobState::Running(_) => Ending::Running,

@@ -19,6 +19,7 @@ mod needs;
 mod obstacles;
 mod pace;
 mod pages;
+mod progress;
 mod publisher;
 mod rounds;
 mod sample;

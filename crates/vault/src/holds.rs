@@ -14,7 +14,7 @@ use xorcast_net::{Class, Link};
 
 use crate::confirm::ROLL_CALLS_MAX;
 use crate::keeper::{reply, serve_typed};
-use crate::{HELD, Vault};
+use crate::{HAS_HOLDS, HELD, Vault};
 
 /// A box that is silent for longer loses only its file's progress: the log refuses what has been swept.
 const ANSWER_WAIT: Duration = Duration::from_secs(10);
@@ -47,6 +47,8 @@ impl Holds {
     pub fn serve(&self, link: &Link) {
         let holds = self.clone();
         serve_typed(link, HELD, move |()| future::ready(Vec::from_iter(holds.0.lock().puts.keys().copied())));
+        let holds = self.clone();
+        serve_typed(link, HAS_HOLDS, move |()| future::ready(!holds.0.lock().open.is_empty()));
     }
 
     pub fn note_put(&self, id: ObjectId) {
@@ -71,9 +73,9 @@ impl Holds {
     }
 }
 
-/// Whether the box says that it has input on its way to the log.
+/// Whether the box says that it has input on its way to the log, from its parsing on.
 pub async fn is_storing_input(link: &Link, node: NodeId) -> bool {
-    reply::<Vec<ObjectId>>(link.call(node, HELD, Class::Control, Bytes::new()).await).is_ok_and(|it| !it.is_empty())
+    reply(link.call(node, HAS_HOLDS, Class::Control, Bytes::new()).await).unwrap_or(false)
 }
 
 impl Vault {

@@ -85,6 +85,7 @@ const HELD: Service = Service(40);
 const RELAY: Service = Service(41);
 const WHOLE_CHUNKS: Service = Service(163);
 const TRY_READING: Service = Service(164);
+const HAS_HOLDS: Service = Service(170);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct VaultConfig {

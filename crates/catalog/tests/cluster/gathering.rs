@@ -82,6 +82,35 @@ async fn a_gatherer_that_dies_or_pauses_costs_a_few_hundred_milliseconds() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_receipt_that_waits_at_a_lost_gatherer_follows_its_file_at_once() {
+    let cluster = with_table(80, 3, 1).await;
+    let (gatherer, node) = (far_segment(&cluster)[0], far_segment(&cluster)[2]);
+    deliver_from(&cluster, &[node], 0).await;
+    let file = async {
+        sleep(Duration::from_millis(50)).await;
+        cluster.network.pause(gatherer);
+        deliver_from(&cluster, &[node], 1).await;
+        Instant::now()
+    };
+    let (outcome, listed_at) = tokio::join!(cluster.running[&node].propose(receipt(node, 0..2), within(10)), file);
+    assert!(outcome.is_ok() && listed_at.elapsed() < Duration::from_millis(300), "{:?}", listed_at.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_box_that_has_slept_through_an_election_is_told_of_it() {
+    let mut cluster = with_table(4, 10, 1).await;
+    let (node, old) = (far_segment(&cluster)[3], cluster.leader());
+    cluster.network.pause(node);
+    wait(1).await;
+    cluster.crash(&[old]);
+    wait(2).await;
+    cluster.network.resume(node);
+    let (began, mut leader) = (Instant::now(), cluster.running[&node].leader());
+    leader.wait_for(|it| it.is_some_and(|it| it != old)).await.map(drop).unwrap();
+    assert!(began.elapsed() < Duration::from_millis(600), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn what_a_slow_gatherer_still_has_does_not_undo_what_followed_its_acknowledgement() {
     let cluster = with_table(3, 6, 1).await;
     let [gatherer, _, node, ..] = far_segment(&cluster)[..] else { unreachable!() };

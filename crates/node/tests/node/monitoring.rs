@@ -37,3 +37,8 @@ async fn assert_slot_is_missed(site: &Site) {
     let overdue = pages.lines().find_map(|line| line.strip_prefix("xorcast_slot_overdue_seconds{schedule=\"s\"} "));
     assert!(overdue.unwrap().parse::<f64>().unwrap() > 900.0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_two_parts_of_a_box_take_the_same_service() {
+    assert_eq!(Site::small().await.nodes[0].link.services_served_twice(), []);
+}

@@ -3,15 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use xorcast_model::Grid;
+use xorcast_model::{Grid, NodeId};
 use xorcast_net::Service;
 use xorcast_node::api::JobState;
 
 use crate::site::*;
 
 const AUDIT: Service = Service(36);
+/// A job's first calls.
+const PREPARING: [Service; 2] = [Service(48), Service(49)];
 
 fn leader(site: &Site) -> usize {
     site.nodes[0].catalog.status().leader.unwrap().0.into()
@@ -33,8 +36,55 @@ async fn a_first_job_commits_though_its_window_has_become_final() {
     let first = site.job(0, "", 60).await;
     assert_eq!((first.state, first.provisional), (JobState::Committed, true));
     let second = site.job(0, ".2", 60).await;
-    assert!(!second.provisional && Some(second.submitted_unix_ms) >= first.ended_unix_ms, "{second:?}");
+    assert!(!second.provisional && second.ended_unix_ms >= first.ended_unix_ms, "{second:?}");
     site.assert_output(&second, 0..5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_final_job_does_not_wait_behind_the_first_and_nothing_commits_after_it() {
+    let site = Site::small().await;
+    site.schedule(0).await;
+    site.deliver(0..4, 0).await;
+    site.ingest(4, 0, "a").await;
+    site.until_after_close(2_500).await;
+    let until = Instant::now() + Duration::from_millis(1_500);
+    for node in site.network.grid().nodes() {
+        site.network.intercept(node, |service, handler| {
+            Arc::new(move |from, request| {
+                let (handler, is_held) = (handler.clone(), PREPARING.contains(&service) && Instant::now() < until);
+                sleep(Duration::from_secs(if is_held { 20 } else { 0 })).then(move |()| handler(from, request)).boxed()
+            })
+        });
+    }
+    site.until_after_close(4_000).await;
+    site.vouch(4, 0, &rows(4)).await;
+    let second = site.job(0, ".2", 2).await;
+    assert_eq!((second.state, second.provisional), (JobState::Committed, false));
+    site.assert_output(&second, 0..5).await;
+    assert_eq!(site.job(0, "", 0).await.state, JobState::Cancelled);
+}
+
+/// At a close every box is short of processor time, and says so when it is pinged.
+#[tokio::test(start_paused = true)]
+async fn a_slow_box_is_waited_for_while_it_delivers() {
+    let site = Site::small().await;
+    site.schedule(0).await;
+    let slow = if leader(&site) == 4 { 3 } else { 4 };
+    site.deliver(0..slow, 0).await;
+    site.deliver(slow + 1..5, 0).await;
+    site.until_after_close(-100).await;
+    site.cpus[slow].set_simulated_costs(Duration::ZERO, Duration::from_secs(2));
+    let stalls = async {
+        for _ in 0..15 {
+            site.network.pause(NodeId(slow as u16));
+            sleep(Duration::from_millis(250)).await;
+            site.network.resume(NodeId(slow as u16));
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::join!(site.deliver(slow..slow + 1, 0), stalls);
+    let first = site.job(0, "", 60).await;
+    assert!(!first.provisional && started_after_close_ms(&first) > 2_000, "{first:?}");
 }
 
 /// The grid has no leader from just before the close until its grace is over.

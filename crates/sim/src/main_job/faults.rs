@@ -16,6 +16,8 @@ use crate::storm::until;
 const FAULT_SPAN: Duration = Duration::from_millis(500);
 const SLOW_SHARE: f64 = 0.1;
 const STALLED_SHARE: f64 = 0.05;
+/// With much less, a box is seen as down.
+const LAGGING_SHARE: f64 = 0.15;
 const STALL_TIME: Duration = Duration::from_secs(2);
 const HICCUP_MS: std::ops::Range<i64> = 200..1_000;
 const CHOKED_BITS_PER_SECOND: u64 = 100_000;
@@ -64,6 +66,16 @@ impl Trial<'_> {
         self.world.processors[&leader].set_cores(self.job.cores * STALLED_SHARE);
         sleep(STALL_TIME).await;
         self.world.processors[&leader].set_cores(self.job.cores);
+    }
+
+    /// Runs beside a box's last files, and never returns.
+    pub async fn lag(&self, node: NodeId) {
+        let (segment, place) = (node.0 / self.job.boxes, node.0 % self.job.boxes);
+        until(self.world, self.close_unix_ms).await;
+        if place == self.job.boxes / 2 && self.job.segments - segment <= self.job.laggards {
+            self.world.processors[&node].set_cores(self.job.cores * LAGGING_SHARE);
+        }
+        std::future::pending().await
     }
 
     /// As where a segment's boxes share a machine with other guests. Every part draws the same.

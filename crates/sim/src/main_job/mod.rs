@@ -217,6 +217,10 @@ impl Trial<'_> {
                 self.collect_window(node, window_after(self.plan.window, -back_s), names).await;
             }
         };
+        let windows = async {
+            tokio::select! { biased; () = windows => {}, () = self.lag(node) => {} }
+            self.world.processors[&node].set_cores(self.job.cores);
+        };
         if let ((), Some(harm)) = tokio::join!(biased; windows, self.harm_for(node)) {
             self.harm(node, harm).await;
         }

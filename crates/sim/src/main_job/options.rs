@@ -57,6 +57,9 @@ pub struct MainJob {
     /// So many seconds before the close, the leader has a twentieth of its share for 2 s. That counts as no fault
     #[arg(long, value_name = "SECONDS", value_delimiter = ',')]
     pub stall_leader: Vec<u32>,
+    /// One box on each of so many segments has 15% of its share from the close until it has delivered. That counts as no fault
+    #[arg(long, default_value_t = 0, value_name = "COUNT")]
+    pub laggards: u16,
     /// Each segment has one about every so many seconds: it stalls, or its uplink chokes, for up to a second. That counts as no fault
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     pub hiccups: Option<u32>,
