@@ -188,9 +188,10 @@ impl Vault {
         fresh.insert(id, began);
     }
 
-    /// Its keepers' words are no older than those that a confirmation accepts.
+    /// Its keepers' words are no older than those that a confirmation accepts. They count once: a revision that shares the
+    /// part began after them.
     fn is_just_put(&self, object: &Object, copies: usize) -> bool {
-        self.0.fresh_outputs.lock().get(&object.id).is_some_and(|began| began.elapsed() < CONFIRMATION_WAIT)
+        self.0.fresh_outputs.lock().remove(&object.id).is_some_and(|began| began.elapsed() < CONFIRMATION_WAIT)
             && self.is_protected_on(object, Protection::Copies, copies, |node| !self.0.link.is_up(node))
     }
 

@@ -66,6 +66,18 @@ async fn an_output_gets_the_copies_of_its_jobs_s_where_the_boxes_s_is_lower() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_put_does_not_confirm_a_part_for_the_next_output_that_shares_it() {
+    let cluster = Cluster::start(1, 7, 2, 2).await;
+    let object = cluster.vaults[0].put(chunks(1, 3), Purpose::Output).await.unwrap();
+    let mut output = Output { parts: vec![OutputPart { object: object.clone(), bytes: 1 }] };
+    cluster.vaults[0].secure_output(&mut output, 2).await.unwrap();
+    keepers(&object).into_iter().filter(|&node| node != 0).for_each(|node| cluster.disks[node].wipe());
+    cluster.vaults[0].secure_output(&mut output, 2).await.unwrap();
+    let object = &output.parts[0].object;
+    assert!(keepers(object).into_iter().filter(|&node| !cluster.disks[node].files().is_empty()).count() > 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn input_that_was_swept_on_its_way_to_the_log_is_not_stored_but_silence_is_excused() {
     let mut cluster = Cluster::start(1, 5, 2, 2).await;
     let objects: [Object; 1] = [cluster.vaults[0].put(chunks(1, 30), INPUT).await.unwrap()];
