@@ -32,3 +32,17 @@ With stalls of up to 1.2 s there is no election and no job is cancelled. A windo
 seem down at any moment. The elections come in the first quarter of a minute, before the voters have stalled twice, and one was a hand-over for a segment that seemed poor.
 
 Tried: letting one stall of a second excuse silence. Seven seeds with 2.5 s had 11 elections with it and 11 without, and no more deadlines were kept. It was taken out. Seed 11 has four elections either way, where two are allowed.
+
+## Boxes say that they stall
+
+Eight of seeds 0 to 11 failed. With stalls of up to 0.5 s no box ever seems down, so the leader could not tell that all were slow. Trials then proved one sound segment after another poor, and at the cut-off that ended a job.
+Each box now says with its overdue messages whether it has lost a fifth of the last 20 s to stalls. If most have, no segment is poor. Two stalls alone would not do as the sign, since a sound grid with hiccups has those.
+
+| Longest stall | Of nine results, by the deadline: before | After |
+|---|---|---|
+| 0.5 s | 7 | 9 |
+| 1.2 s | 5 | 9 |
+| 2.5 s | 0 | 0 |
+
+The second run also has [the wait for stalled segments](stalled-segments.md). The three seeds with 2.5 s still fail. Each step of a job waits for the longest stall among its boxes, and some dozen steps do not fit in 15 s.
+One has three elections too, in the first 6 s, before its voters have stalled twice.

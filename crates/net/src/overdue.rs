@@ -53,6 +53,8 @@ pub struct Waits {
     pub lately: Vec<(NodeId, Overdue)>,
     /// Just now, or in the trial that the last question began.
     pub now: Vec<(NodeId, Overdue)>,
+    /// The box itself is often kept from running.
+    pub is_halting: bool,
 }
 
 /// Each segment on trial, with those that its boxes are to call.
@@ -83,7 +85,7 @@ fn waits(link: &Link, trial: &LastTrial) -> Waits {
     if let Some((_, late)) = trial.lock().as_ref().filter(|it| it.0.elapsed() < TRIAL_COUNTS_FOR.mul_f64(slowness)) {
         now.extend(late.iter().map(|&node| (node, Overdue::Unanswered)));
     }
-    Waits { lately: within(Duration::MAX), now }
+    Waits { lately: within(Duration::MAX), now, is_halting: link.is_halting() }
 }
 
 /// Calls to neighbours are the yardstick: a full segment or a starved box makes those as late, and a bad uplink does not.
@@ -121,7 +123,7 @@ fn unreached(link: &Link) -> Vec<(NodeId, Overdue)> {
 
 impl Link {
     /// What each box that is up has found overdue. A box whose answer is overdue itself has `None`. If too many are late with
-    /// it, there is no answer at all.
+    /// it, or most keep stalling, there is no answer at all.
     pub async fn ask_what_is_overdue(&self, trials: &Trials) -> Option<BTreeMap<NodeId, Option<Waits>>> {
         let (link, grid) = (self.whole(), self.grid());
         let mut answers = BTreeMap::<_, Option<Waits>>::from_iter(
@@ -146,7 +148,8 @@ impl Link {
             };
             answers.extend(replies.map(read).collect::<Vec<_>>().await);
         }
-        Some(answers)
+        let halting = answers.values().flatten().filter(|it| it.is_halting).count();
+        (2 * halting <= answers.values().flatten().count()).then_some(answers)
     }
 
     /// Whether this box has lately had polls to another segment go unanswered.

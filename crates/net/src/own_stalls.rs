@@ -12,6 +12,8 @@ const STALL_MIN: Duration = Duration::from_millis(150);
 const MEMORY: Duration = Duration::from_secs(20);
 /// One is a hiccup.
 const STALLS_MIN: usize = 2;
+/// Of what is remembered. Hiccups add up to far less.
+const LOST_TIME_MAX: Duration = Duration::from_secs(4);
 
 /// When each ended and how long it was, oldest first.
 #[derive(Default)]
@@ -30,8 +32,11 @@ impl OwnStalls {
     }
 
     fn usual(&self, now: Instant) -> Duration {
-        let recent = || self.0.iter().filter(|&&(ended, _)| now - ended < MEMORY).map(|&(_, length)| length);
-        recent().max().filter(|_| recent().count() >= STALLS_MIN).unwrap_or_default()
+        self.recent(now).max().filter(|_| self.recent(now).count() >= STALLS_MIN).unwrap_or_default()
+    }
+
+    fn recent(&self, now: Instant) -> impl Iterator<Item = Duration> {
+        self.0.iter().filter(move |&&(ended, _)| now - ended < MEMORY).map(|&(_, length)| length)
     }
 }
 
@@ -44,6 +49,11 @@ impl Link {
     /// Whether even the link's own thread keeps having such stalls, which this box's own work does not cause.
     pub fn is_starved(&self) -> bool {
         !self.shared().link_stalls.lock().usual(Instant::now()).is_zero()
+    }
+
+    /// Whether those stalls take so much of its time that any of its messages may be overdue.
+    pub(crate) fn is_halting(&self) -> bool {
+        self.is_starved() && self.shared().link_stalls.lock().recent(Instant::now()).sum::<Duration>() > LOST_TIME_MAX
     }
 
     /// Sleeps, and notes if it wakes late. The link's own thread may be served well while others are not.
