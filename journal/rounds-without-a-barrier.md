@@ -21,7 +21,7 @@
 - **The charter goes down a tree,** three segments from each.
 - **Rows come along by the size of one delivery,** not of the round.
 
-Each has a test in `crates/job/tests/waves/rounds.rs`. With one of five segments 30 s slow, a round took 30 s, and now takes under 10. The leader serves the charter 3 times on 16 segments, where it did 16 times.
+Each has a test in `crates/job/tests/waves`. With one of five segments 30 s slow, a round took 30 s, and now takes under 10. The leader serves the charter 3 times on 16 segments, where it did 16 times.
 A round of 13 files a box makes the 20 calls between five segments that a round of one does. What each gains in seconds on 80 segments was not measured: the simulator needs 11 GB for 20 segments and 15 files.
 
 ## On 2,000 real boxes
@@ -49,7 +49,7 @@ On 80 segments nearly every such row is a run of its own with its meter's name, 
 A seed of rounds that are cut short found it. Hence the single question, which a segment also answers once it has its last layer.
 
 **That a round could wait for its next step to end.** Its owners went on pulling from a segment that had been left out. That showed in `main-job --segments 8 --files 10 --hiccups 10 --cores 0.16 --faults 3% --threads 2`, which had no result after 120 s.
-A segment stalled for a second and seemed down, so other cells had its layer rebuilt from shards. Those 42,000 reads kept it down. Nothing yet stops a round from beginning such a rebuild.
+A segment stalled for a second and seemed down, so other cells had its layer rebuilt from shards. Those 42,000 reads kept it down. [A stalled segment is now waited for](stalled-segments.md).
 That was at cbabe50a. With the mend and other changes the same run takes 5.7 s, but its events differ before the stall and no rebuild holds it up, so it proves nothing.
 On a grid so narrow that owners pull for themselves, a segment that names its layers and then fails also still holds up the others' round.
 

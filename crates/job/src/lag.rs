@@ -1,16 +1,20 @@
-//! When a round stops waiting for the segments that lag. Their work goes on, and the next round or the job takes it up.
+//! When the last few of some like pieces of work count as lagging.
 
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use xorcast_net::Link;
 
-const GRACE: Duration = Duration::from_secs(2);
+/// A round's coordinator waits on top of its crews, and both must leave time for the next delivery.
+const ROUND_GRACE: Duration = Duration::from_secs(2);
 
-/// Resolves once the rest have taken clearly longer than the first `half` did. The coordinator's wait adds to the crews',
-/// and both must leave time for the next delivery.
-pub async fn until_rest_lag(link: &Link, half: impl Future<Output = ()>) {
-    let began = Instant::now();
-    half.await;
-    sleep(began.elapsed() / 4 + GRACE.mul_f64(link.slowness())).await;
+/// Resolves once the rest have taken clearly longer than `most` did, and the `grace` on top.
+pub async fn until_rest_lag(began: Instant, most: impl Future<Output = ()>, grace: Duration) {
+    most.await;
+    sleep(began.elapsed() / 4 + grace).await;
+}
+
+/// A round then stops waiting for those segments. Their work goes on, and the next round or the job takes it up.
+pub async fn until_segments_lag(link: &Link, half: impl Future<Output = ()>) {
+    until_rest_lag(Instant::now(), half, ROUND_GRACE.mul_f64(link.slowness())).await;
 }

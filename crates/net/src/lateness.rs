@@ -14,9 +14,6 @@ const MEMORY: Duration = Duration::from_secs(30);
 /// One hiccup makes a box late for many things at once, so reports this close together count as one.
 const SPACING: Duration = Duration::from_millis(1_500);
 
-/// By then the roll calls have shown whether a silent box is down.
-const SILENCE_MEMORY: Duration = Duration::from_secs(1);
-
 /// A box that is late again, and has not been prompt in between, goes up by one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lateness {
@@ -80,13 +77,7 @@ impl Link {
     /// For a leader whose heartbeats have stopped, which shows sooner than that it is down.
     pub fn note_silent(&self, node: NodeId) {
         self.note_late(node, Lateness::Costly);
-        self.paces().lock().silent = Some((node, Instant::now()));
-    }
-
-    /// It is up, and has not just fallen silent.
-    pub fn is_heard(&self, node: NodeId) -> bool {
-        self.is_up(node)
-            && self.paces().lock().silent.is_none_or(|(it, at)| it != node || at.elapsed() > SILENCE_MEMORY)
+        self.paces().lock().straggled_at.insert(node, Instant::now());
     }
 
     /// It has done some work in time, which clears its record.

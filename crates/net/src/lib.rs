@@ -3,6 +3,7 @@
 //! [`Link`] is the interface. Below it, `protocol` has no sockets or clocks, and `pump` joins it to a driver: real
 //! UDP, an emulated segment, or the in-memory network of [`sim`].
 
+mod absences;
 mod channel;
 mod cohort;
 mod config;
@@ -26,6 +27,7 @@ mod survey;
 mod types;
 mod urgency;
 
+pub use absences::ABSENCE_MIN;
 pub use cohort::{Cohort, Tolerance};
 pub use config::{BoxConfig, ClusterKey, ConfigError, KeyRing, Medium, NetworkConfig, SegmentConfig};
 pub use emulator::{EmulatorControl, run_emulator};

@@ -42,6 +42,7 @@ const COMMON_WATCHES_MAX: u64 = 16;
 const BYTES_PER_S_MAX: f64 = 1e6;
 
 pub(crate) fn serve(link: &Link) {
+    crate::absences::watch(link);
     let naps = link.paces().lock().naps.clone();
     link.serve(PING, move |_, _| {
         let naps = naps.clone();
@@ -74,8 +75,8 @@ impl Watches {
 #[derive(Default)]
 pub(crate) struct Paces {
     segments: BTreeMap<Option<SegmentId>, SegmentPace>,
-    straggled_at: BTreeMap<NodeId, Instant>,
-    pub silent: Option<(NodeId, Instant)>,
+    pub straggled_at: BTreeMap<NodeId, Instant>,
+    pub absences: crate::absences::Absences,
     watches: BTreeMap<NodeId, WeakShared<BoxFuture<'static, ()>>>,
     /// Each watch holds a clone.
     watching: Arc<()>,

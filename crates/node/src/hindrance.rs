@@ -27,8 +27,17 @@ pub(crate) struct Hindrance<'a> {
 
 impl Hindrance<'_> {
     /// See [`xorcast_job::JobSpec::shunned`].
+    ///
+    /// To shun a segment throws the window's rounds away. So until the cut-off, the memory of a verdict is no reason for that.
     pub fn needless(&self, input: &PinnedInput) -> BTreeSet<SegmentId> {
-        self.node.lookout.reach(self.node.least_faults_max().into()).needless(input.files.values().flatten())
+        let lookout = &self.node.lookout;
+        let needless = lookout.reach(self.node.least_faults_max().into()).needless(input.files.values().flatten());
+        if self.is_early() { &needless & &lookout.just_proven_poor() } else { needless }
+    }
+
+    fn is_early(&self) -> bool {
+        let is_early = |(schedule, &window)| !is_late(&schedule, window, self.node.best_unix_ms());
+        self.schedule().zip(self.job.windows.last()).is_some_and(is_early)
     }
 
     /// The try's outcome, or nothing if another try would do better.
@@ -75,12 +84,15 @@ impl Hindrance<'_> {
 
     /// No verdict ends a try before the cut-off.
     async fn until_more_is_needless(&self, shunned: &BTreeSet<SegmentId>) {
+        let mut judged = shunned.clone();
         loop {
-            self.node.lookout.news().await;
-            let is_early = |(schedule, &window)| !is_late(&schedule, window, self.node.best_unix_ms());
-            while self.schedule().zip(self.job.windows.last()).is_some_and(is_early) {
+            if self.node.lookout.poor_segments().is_subset(&judged) {
+                self.node.lookout.news().await;
+            }
+            while self.is_early() {
                 sleep(LOOK_INTERVAL).await;
             }
+            judged = self.node.lookout.poor_segments();
             let Some(input) = self.input().await else { continue };
             // Results are turned into rows on whichever segments keep them.
             let is_used = |&it: &SegmentId| {

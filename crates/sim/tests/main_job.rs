@@ -37,11 +37,10 @@ fn a_stall_just_before_the_close_moves_no_lead() {
 
 /// Sound segments were called poor, which ended rounds and jobs: 3 jobs and 44 s.
 #[test]
-fn known_issue_segments_that_stall_for_a_moment_cost_no_job_but_over_20_s() {
+fn segments_that_stall_or_choke_for_a_moment_cost_no_job() {
     let job = MainJob::from_options("--segments 6 --boxes 8 --files 5 --file-gap 6 --hiccups 5 --cores 0.1");
     let (outcome, figures) = run_main_job(&job, 2);
-    assert!(outcome.violation.is_none() && is_final_within(&figures, 30) && figures.jobs == 1, "{figures}");
-    assert!(!is_final_within(&figures, 20), "{figures}");
+    assert!(outcome.violation.is_none() && is_final_within(&figures, 20) && figures.jobs == 1, "{figures}");
 }
 
 /// A revision for each few files of the backlog would take the processors from the rest of them.

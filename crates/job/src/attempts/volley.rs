@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
+
+use crate::lag::until_rest_lag;
 
 /// So many may be faulty among any number.
 const FEW: usize = 2;
@@ -25,8 +28,9 @@ impl Volley {
 
     /// Resolves once a few lag well behind the rest, and `least` has passed. Until then pings would only delay the answers.
     pub async fn until_few_lag(&self, least: Duration) {
-        _ = self.unanswered.subscribe().wait_for(|&it| it <= FEW.max(self.size / 4)).await.map(drop);
-        sleep(self.began.elapsed() / 4).await;
+        let mut unanswered = self.unanswered.subscribe();
+        until_rest_lag(self.began, unanswered.wait_for(|&it| it <= FEW.max(self.size / 4)).map(drop), Duration::ZERO)
+            .await;
         sleep_until(self.began + least).await;
     }
 }

@@ -83,8 +83,9 @@ async fn prepare_cell(
     };
     let (mut asked, mut calls): (Mask, _) = (0, FuturesUnordered::new());
     loop {
-        let (up, heard) = (outline.members_where(|it| link.is_up(it)), outline.members_where(|it| link.is_heard(it)));
-        let usable = if heard & !failed == 0 { up } else { heard } & !failed;
+        let (up, prompt) =
+            (outline.members_where(|it| link.is_up(it)), outline.members_where(|it| link.keeps_pace(it)));
+        let usable = if prompt & !failed == 0 { up } else { prompt } & !failed;
         // The first boxes of a segment are the likeliest to be voters, with other work to do.
         let next = members_of(usable & !asked).max_by_key(|&member| !link.is_avoided(outline.node(member)));
         let delay = WATCH_DELAY * (1 << calls.len().min(16));

@@ -47,6 +47,8 @@ const PINGS_AIRTIME_MAX: Duration = Duration::from_millis(10);
 const AIRTIME_PER_PULLED_BYTE: f64 = 2.5;
 const SERVERS_TRIED_MAX: usize = 40;
 const SERVERS_TRIED_BEFORE_INSISTING: usize = 3;
+/// A segment that comes and goes more often is no quicker than a rebuild.
+const RETURNS_MAX: u8 = 2;
 
 /// What a task wants of every batch, and whom to ask.
 #[derive(Clone)]
@@ -89,6 +91,14 @@ impl Wanted {
     }
 }
 
+/// What has become of the pulls of some batches so far.
+#[derive(Default)]
+struct Tries {
+    servers: Vec<NodeId>,
+    /// How often their segment has come back.
+    returns: u8,
+}
+
 pub struct Gatherer<'a> {
     stage: &'a StageState,
     pub wanted: &'a Wanted,
@@ -121,11 +131,11 @@ impl<'a> Gatherer<'a> {
     }
 
     pub async fn whole_cell(&self, cell: u16) -> Outcome<Vec<Blob>> {
-        self.gather(cell, self.stage.batches(cell).all().collect(), Vec::new()).await
+        self.gather(cell, self.stage.batches(cell).all().collect(), Tries::default()).await
     }
 
     pub async fn batches(&self, cell: u16, batches: Vec<u32>) -> Outcome<Vec<Blob>> {
-        self.gather(cell, batches, Vec::new()).await
+        self.gather(cell, batches, Tries::default()).await
     }
 
     /// Batches that this box holds.
@@ -148,15 +158,34 @@ impl<'a> Gatherer<'a> {
         self.stage.env.cpu.brief(keep).await
     }
 
-    fn gather(&self, cell: u16, batches: Vec<u32>, tried: Vec<NodeId>) -> BoxFuture<'_, Outcome<Vec<Blob>>> {
+    /// Holders that have stalled together were not at fault. And to go on rebuilding their batches would keep them down.
+    async fn gather(&self, cell: u16, batches: Vec<u32>, tries: Tries) -> Outcome<Vec<Blob>> {
+        let (link, outline) = (&self.stage.env.link, self.stage.outline(cell));
+        let may_return = |&it: &_| tries.returns < RETURNS_MAX && !outline.is_shunned && link.is_dark(it);
+        let Some(segment) = link.grid().segment_of(outline.node(0)).filter(may_return) else {
+            return self.ask_servers(cell, batches, tries).await;
+        };
+        let afresh = Tries { servers: Vec::new(), returns: tries.returns + 1 };
+        let rebuilding = async {
+            link.outwait_stall(segment).await;
+            self.ask_servers(cell, batches.clone(), tries).await
+        };
+        tokio::select! { biased;
+            () = link.until_back(segment) => {}
+            outcome = rebuilding => return outcome,
+        }
+        self.ask_servers(cell, batches, afresh).await
+    }
+
+    fn ask_servers(&self, cell: u16, batches: Vec<u32>, tries: Tries) -> BoxFuture<'_, Outcome<Vec<Blob>>> {
         async move {
-            let parts = self.split(cell, batches, &tried)?;
+            let parts = self.split(cell, batches, &tries.servers)?;
             if parts.iter().any(|(&server, (part, _))| self.is_unforeseen_rebuild(cell, server, part)) {
                 // A box that is cut off, or wakes after the job, finds every holder gone. It must not rebuild them all.
                 check_running(&self.stage.env.link, self.wanted.stage).await?;
             }
             let gathering =
-                parts.into_iter().map(|(server, (part, selection))| self.part(cell, server, part, selection, &tried));
+                parts.into_iter().map(|(server, (part, selection))| self.part(cell, server, part, selection, &tries));
             Ok(try_join_all(gathering).await?.into_iter().flatten().collect())
         }
         .boxed()
@@ -218,7 +247,7 @@ impl<'a> Gatherer<'a> {
         server: NodeId,
         part: Vec<u32>,
         selection: Selection,
-        tried: &[NodeId],
+        Tries { servers: tried, returns }: &Tries,
     ) -> Outcome<Vec<Blob>> {
         let patience = self.patience(cell, server, &part, tried);
         // Second tries, and what packets did not bring, belong to old tasks and must not queue behind new ones.
@@ -241,7 +270,8 @@ impl<'a> Gatherer<'a> {
         if self.wanted.is_urgent && asked_at.elapsed() > PATIENCE / 2 {
             tracing::debug!(cell, ?server, batches = part.len(), ?tried, has_ended = early.is_some(), took = ?asked_at.elapsed(), "pulled late");
         }
-        let elsewhere = self.gather(cell, part, [tried, &[server]].concat());
+        let tries = Tries { servers: [&tried[..], &[server]].concat(), returns: *returns };
+        let elsewhere = pin!(self.gather(cell, part, tries));
         match early {
             Some(Err(Failure::Box(_))) => elsewhere.await,
             Some(Err(Failure::Memory(_))) if tried.is_empty() => elsewhere.await,

@@ -1,7 +1,12 @@
 //! Whole jobs on the simulated network, with the toy engine.
 
+mod borrowing;
 mod cluster;
+mod exchange;
 mod lookups;
 mod one_off;
+mod open;
 mod rounds;
+mod stalls;
 mod suspensions;
+mod writers;

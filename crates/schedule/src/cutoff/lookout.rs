@@ -8,7 +8,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::Leadership;
 use xorcast_model::{Grid, SegmentId};
-use xorcast_net::{Lateness, Link};
+use xorcast_net::{ABSENCE_MIN, Lateness, Link};
 use xorcast_vault::Vault;
 
 use super::cover::{Cover, View};
@@ -24,8 +24,6 @@ const ALARM_LASTS: Duration = Duration::from_secs(1);
 const REST: Duration = Duration::from_millis(500);
 /// On a wide grid a question has a price, so the rest grows with each so many segments unless a verdict is near.
 const SEGMENTS_PER_REST: usize = 16;
-/// A segment that has seemed down for less may only have been late with its news.
-const ABSENCE_MIN: Duration = Duration::from_millis(1_500);
 /// While no work is late, but some segment is poor, or comes and goes.
 const CALM_REST: Duration = Duration::from_secs(2);
 
@@ -96,6 +94,11 @@ impl Lookout {
     /// Those that this box has found badly joined to the others. Only a coordinator looks.
     pub fn poor_segments(&self) -> BTreeSet<SegmentId> {
         self.findings.borrow().poor.clone()
+    }
+
+    /// Those that have failed at the last question.
+    pub fn just_proven_poor(&self) -> BTreeSet<SegmentId> {
+        self.complaints.lock().just_proven()
     }
 
     pub(crate) fn own_if_poor(&self) -> Option<SegmentId> {

@@ -105,6 +105,10 @@ impl Complaints {
         self.proven_at.keys().copied().collect()
     }
 
+    pub fn just_proven(&self) -> BTreeSet<SegmentId> {
+        self.proofs.bad()
+    }
+
     pub fn has_open_case(&self) -> bool {
         self.suspects.iter().any(|it| !self.proven_at.contains_key(it))
     }

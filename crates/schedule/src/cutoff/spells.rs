@@ -27,6 +27,10 @@ impl Spells {
         bad.iter().for_each(|&segment| _ = self.bad_since.entry(segment).or_insert(now));
     }
 
+    pub fn bad(&self) -> BTreeSet<SegmentId> {
+        self.bad_since.keys().copied().collect()
+    }
+
     pub fn false_alarms(&self, now: Instant) -> impl Iterator<Item = SegmentId> {
         self.false_alarm_at.iter().filter(move |it| now - *it.1 < MEMORY).map(|it| *it.0)
     }

@@ -10,6 +10,7 @@ use xorcast_model::{Digest, wire};
 
 use super::led::{Led, LedStage, StandingId};
 use super::orders::Call;
+use super::sources::Sources;
 use crate::Series;
 use crate::batches::Dealing;
 use crate::coordinator::ledger::Kept;
@@ -86,9 +87,8 @@ impl Run<'_> {
     fn is_near(&self, led: &LedStage) -> bool {
         let [source @ Source::Table(_)] = &led.standing.planner.spec.info.inputs[..] else { return false };
         let objects = self.datasets.get(source).into_iter().flat_map(|it| it.objects.iter().cloned());
-        let Some(all) = self.sources(&objects.map(|object| Entry { input: 0, object, lacking: 0 }).collect()) else {
-            return false;
-        };
+        let entries = objects.map(|object| Entry { input: 0, object, lacking: 0 }).collect();
+        let Some(all) = Sources::of(&self.env.link, &entries, &self.job.shunned) else { return false };
         let ((new, gone), told) = (all.beyond(led), led.told.lock().values().map(Vec::len).sum::<usize>());
         // The lender's own rounds will catch up. But a job would shuffle what is new whole, where it might have combined it.
         gone * 2 < told && (self.is_round || new.bytes() * 2 <= all.bytes())
@@ -103,7 +103,7 @@ impl Run<'_> {
         sides: &[Side],
         inputs: &Manifest,
     ) -> Outcome<Vec<(Vec<TokenRange>, Kept)>> {
-        let Some(sources) = self.sources(inputs) else { return Ok(Vec::new()) };
+        let Some(sources) = self.sources(inputs).await else { return Ok(Vec::new()) };
         let (planner, asked, own) = (plan.clone(), info.clone(), self.job.series.as_ref().map(|series| series.name));
         let reuse = own.zip(self.env.cpu.brief(move || own.and_then(|_| planner.reuse(&asked))).await);
         let Charter { series, stage, standing, .. } = led.standing.charter;

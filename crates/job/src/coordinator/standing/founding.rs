@@ -127,14 +127,15 @@ impl Run<'_> {
     }
 }
 
-/// Large segments deliver last, and one may have been away when the tokens were dealt.
-pub(super) fn has_missed_a_segment(charter: &Charter, sources: &Sources) -> bool {
+/// Of the segments that the count has missed. Large ones deliver last, and some may have been away.
+pub(super) fn missed_bytes(charter: &Charter, sources: &Sources) -> u64 {
     let growth = sources.bytes() as f64 / charter.input_bytes.max(1) as f64;
-    sources.0.iter().any(|(&segment, entries)| {
+    let missed = sources.0.iter().filter_map(|(&segment, entries)| {
         let counted = charter.counted.get(&segment).copied().unwrap_or(0);
         let bytes: u64 = entries.iter().map(|it| it.object.bytes).sum();
-        bytes >= MISSED_BYTES_MIN && bytes as f64 > counted as f64 * growth * UNDERCOUNT_MAX
-    })
+        (bytes >= MISSED_BYTES_MIN && bytes as f64 > counted as f64 * growth * UNDERCOUNT_MAX).then_some(bytes)
+    });
+    missed.sum()
 }
 
 /// The input will grow to `growth` times what was counted. Some segment must have owners.

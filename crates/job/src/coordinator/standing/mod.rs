@@ -61,12 +61,18 @@ impl Run<'_> {
             self.led_stage(stage.info),
         );
         let has_few_origins = |it: &LedStage| {
-            let is_early = it.standing.notes.lock().rounds <= 1 && !stage.series.is_hurried;
-            stage.series.origins >= 2 * it.standing.charter.origins
-                || is_early && founding::has_missed_a_segment(&it.standing.charter, sources)
+            let (rounds, missed) =
+                (it.standing.notes.lock().rounds, founding::missed_bytes(&it.standing.charter, sources));
+            match self.is_round {
+                true => {
+                    stage.series.origins >= 2 * it.standing.charter.origins
+                        || rounds <= 1 && !stage.series.is_hurried && missed > 0
+                }
+                // A revision would send a whole backlog to the few segments that its first job had.
+                false => rounds == 0 && 2 * missed > sources.bytes(),
+            }
         };
-        let is_fit =
-            |it: &&Arc<LedStage>| it.standing.charter.standing.key == key && !(self.is_round && has_few_origins(it));
+        let is_fit = |it: &&Arc<LedStage>| it.standing.charter.standing.key == key && !has_few_origins(it);
         if let Some(fit) = known.as_ref().filter(is_fit) {
             return Ok(Some(fit.clone()));
         }
@@ -81,7 +87,7 @@ impl Run<'_> {
 
     /// The results that a job can take from the stage's shares. The ordinary stage must do all other tokens.
     pub(super) async fn reuse(&mut self, stage: &Candidate<'_>) -> Outcome<Vec<(Vec<TokenRange>, Kept)>> {
-        let Some(sources) = self.sources(stage.inputs) else { return Ok(Vec::new()) };
+        let Some(sources) = self.sources(stage.inputs).await else { return Ok(Vec::new()) };
         // Shares would not keep that much, and the ordinary stage reduces one wave while it sends the next.
         let (told, room) =
             (self.led_stage(stage.info), kept_bytes_max(self.env.resources.scratch.budget().limit_bytes()));
@@ -106,7 +112,7 @@ impl Run<'_> {
         let mut reaped = self.order(&led, &sources, call()).await?;
         if reaped.has_failed
             && sources.have_gone_dark(&self.env.link)
-            && let Some(sources) = self.sources(stage.inputs)
+            && let Some(sources) = self.sources(stage.inputs).await
         {
             reaped = self.order(&led, &sources, call()).await?;
         }
@@ -179,7 +185,7 @@ impl Run<'_> {
 
     /// Brings the stage's shares up to the input so far. Gives their results if it has them all, and the next stage can stand too.
     pub(super) async fn round(&mut self, stage: &Candidate<'_>) -> Outcome<Option<Vec<Kept>>> {
-        let Some(sources) = self.sources(stage.inputs) else { return Ok(None) };
+        let Some(sources) = self.sources(stage.inputs).await else { return Ok(None) };
         let Some(led) = self.charter_for(stage, &sources).await? else { return Ok(None) };
         if stage.series.is_sample {
             return self.proclaim(&led, sources, Call::of(&stage.series, self.timeline.began)).await.map(|()| None);
@@ -213,8 +219,8 @@ impl Run<'_> {
     }
 
     /// `None` if no segment can speak for some of the input.
-    fn sources(&self, inputs: &Manifest) -> Option<Sources> {
-        Sources::of(&self.env.link, inputs, &self.job.shunned)
+    async fn sources(&self, inputs: &Manifest) -> Option<Sources> {
+        Sources::after_stalls(&self.env.link, inputs, &self.job.shunned).await
     }
 }
 

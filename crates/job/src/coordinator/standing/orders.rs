@@ -19,7 +19,7 @@ use crate::batches::rendezvous;
 use crate::contents::Contents;
 use crate::coordinator::ledger::Kept;
 use crate::coordinator::{Phase, Run, prepare};
-use crate::lag::until_rest_lag;
+use crate::lag::until_segments_lag;
 use crate::protocol::*;
 
 /// With more new input for each box, slow pings alone decide nothing.
@@ -297,7 +297,7 @@ impl Run<'_> {
         let half = answered.wait_for(|done| 2 * done.iter().flatten().count() >= works.len()).map(drop);
         let finish = tokio::select! { biased;
             finish = Race::in_turn(link, delegates, task.is_urgent).run(|attempt, _| ask(attempt)) => Some(finish?),
-            () = until_rest_lag(link, half), if task.outlasts_its_order() => None,
+            () = until_segments_lag(link, half), if task.outlasts_its_order() => None,
             () = called_off, if !task.outlasts_its_order() => return Ok(None),
         };
         let some_lag = finish.is_none();

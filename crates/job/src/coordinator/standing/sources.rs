@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::future::join_all;
 use xorcast_model::SegmentId;
 use xorcast_net::Link;
 
@@ -18,15 +19,29 @@ impl Sources {
     ///
     /// A small segment keeps shards elsewhere, so its input is read even if it is dark. Another segment then speaks for that.
     pub fn of(link: &Link, inputs: &Manifest, shunned: &BTreeSet<SegmentId>) -> Option<Self> {
+        Self::by_home(link, inputs, shunned)?.without_dark(link)
+    }
+
+    /// The same, but a segment that has only stalled speaks for itself.
+    pub async fn after_stalls(link: &Link, inputs: &Manifest, shunned: &BTreeSet<SegmentId>) -> Option<Self> {
+        let sources = Self::by_home(link, inputs, shunned)?;
+        join_all(Vec::from_iter(sources.0.keys().filter(|&&it| link.is_dark(it)).map(|&it| link.outwait_stall(it))))
+            .await;
+        sources.without_dark(link)
+    }
+
+    fn by_home(link: &Link, inputs: &Manifest, shunned: &BTreeSet<SegmentId>) -> Option<Self> {
         let (grid, mut sources) = (link.grid(), BTreeMap::<_, Manifest>::new());
         for entry in inputs {
             let segment = entry.object.placement.cell.members.iter().find_map(|&node| grid.segment_of(node))?;
             sources.entry(segment).or_default().push(entry.clone());
         }
-        if sources.keys().any(|it| shunned.contains(it)) {
-            return None;
-        }
-        for (dark, entries) in Vec::from_iter(sources.extract_if(.., |&it, _| is_dark(link, it))) {
+        (!sources.keys().any(|it| shunned.contains(it))).then_some(Self(sources))
+    }
+
+    fn without_dark(self, link: &Link) -> Option<Self> {
+        let mut sources = self.0;
+        for (dark, entries) in Vec::from_iter(sources.extract_if(.., |&it, _| link.is_dark(it))) {
             let speaker = rendezvous(dark.0.into(), sources.keys().copied(), |it| it.0.into())?;
             sources.entry(speaker).or_default().extend(entries);
         }
@@ -35,7 +50,7 @@ impl Sources {
 
     /// Whether some segment has had no box to ask since these were sorted.
     pub fn have_gone_dark(&self, link: &Link) -> bool {
-        self.0.keys().any(|&it| is_dark(link, it))
+        self.0.keys().any(|&it| link.is_dark(it))
     }
 
     pub fn bytes_per_box_max(&self, link: &Link) -> u64 {
@@ -60,10 +75,6 @@ impl Sources {
     pub fn bytes(&self) -> u64 {
         self.0.values().map(bytes_of).sum()
     }
-}
-
-fn is_dark(link: &Link, segment: SegmentId) -> bool {
-    !link.grid().nodes_on(segment).any(|it| link.is_up(it))
 }
 
 fn bytes_of(manifest: &Manifest) -> u64 {

@@ -24,7 +24,7 @@ use super::rows;
 use super::state::Standing;
 use crate::attempts::{Assignment, Attempt, Race, Tolerance, ask_segment, delegation};
 use crate::contents::{Contents, difference};
-use crate::lag::until_rest_lag;
+use crate::lag::until_segments_lag;
 use crate::protocol::*;
 use crate::worker::Shared;
 use crate::worker::imports::until_most_have;
@@ -166,7 +166,7 @@ pub async fn take_in(
     let (importer, kept, all) = (worker.clone(), standing.clone(), wanted.clone());
     let brought = tokio::select! { biased;
         brought = standing.planner.detach(async move { import(&importer, &kept, &task, crew, all).await }) => brought,
-        () = until_rest_lag(&worker.env.link, known.wait_for(|it| lacking(it) <= half).map(drop)) => None,
+        () = until_segments_lag(&worker.env.link, known.wait_for(|it| lacking(it) <= half).map(drop)) => None,
     };
     let (brought, known) = (brought.transpose()?.unwrap_or_default(), standing.layerings.borrow());
     let taken = |(&segment, &whole): (&SegmentId, &Contents)| {
