@@ -31,6 +31,10 @@ pub const COMMAND_BYTES_MAX: usize = 256 << 10;
 const SHARED_BYTES_MAX: usize = 16 << 10;
 /// Before a box is its own gatherer. If all were, the leader and each voter would get a call from every box.
 const GATHERERS_TRIED_MAX: usize = 4;
+/// With more on a segment it is busy, and its boxes would each pass over other ones.
+const STRAGGLERS_MAX: usize = 2;
+/// Each further gatherer has so much longer before it is pinged. Where all boxes are busy, each would straggle in its turn.
+const SWITCH_WAIT_GROWTH: u32 = 4;
 /// With one that answers pings, but may have a poor way to the leader.
 const PATIENCE: Duration = Duration::from_millis(1_500);
 /// And so many times [`Pace::search`]. Where the leader is slow because all boxes call it, a second copy makes it slower.
@@ -161,11 +165,14 @@ pub async fn send<T: Cbor>(context: &Context, leader: NodeId, trip: &Mutex<Trip>
     };
     let mut gatherers = Vec::from_iter(grid.segment_of(me).into_iter().flat_map(|segment| grid.nodes_on(segment)));
     // A segment's first boxes are its monitor and its voters.
-    gatherers.retain(|&node| node >= me && link.keeps_pace(node));
+    let stragglers = gatherers.iter().filter(|&&node| link.is_up(node) && !link.keeps_pace(node)).count();
+    let are_all_busy = stragglers > STRAGGLERS_MAX;
+    gatherers.retain(|&node| node >= me && if are_all_busy { link.is_up(node) } else { link.keeps_pace(node) });
     gatherers.extend((grid.segment_of(leader) == grid.segment_of(me)).then_some(leader));
     gatherers.retain(|_| trip.lock().errand.bytes() <= SHARED_BYTES_MAX);
     let mut gatherers = gatherers.into_iter().rev().take(GATHERERS_TRIED_MAX);
     let mut patience = (context.pace.stretch(PATIENCE) + context.pace.search * PATIENT_SEARCHES).max(2 * unwatched);
+    let mut switches = 0;
     loop {
         let gatherer = gatherers.next().unwrap_or(me);
         let request = trip.lock().next_try(gatherer, leader);
@@ -176,11 +183,11 @@ pub async fn send<T: Cbor>(context: &Context, leader: NodeId, trip: &Mutex<Trip>
         let lags = async {
             // Another errand may find that out sooner.
             let found_out = async {
-                while link.keeps_pace(gatherer) {
+                while link.keeps_pace(gatherer) || (switches > 0 && link.is_up(gatherer)) {
                     sleep(context.pace.heartbeat).await;
                 }
             };
-            if timeout(unwatched, found_out).await.is_err() {
+            if timeout(unwatched * SWITCH_WAIT_GROWTH.pow(switches), found_out).await.is_err() {
                 link.straggles(gatherer).await;
             }
         };
@@ -193,6 +200,7 @@ pub async fn send<T: Cbor>(context: &Context, leader: NodeId, trip: &Mutex<Trip>
             () = lags => {}
             () = sleep(patience), if is_prompt => patience *= 2,
         }
+        switches += 1;
     }
 }
 

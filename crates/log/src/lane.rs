@@ -14,15 +14,17 @@ use crate::NoAnswer;
 const BATCH_BYTES_MAX: usize = 64 << 10;
 /// Of the errands that wait, or are on their way.
 const ROOM_BYTES: usize = 4 << 20;
-/// With so many batches unanswered the leader is behind, and fewer, longer ones cost it less.
-const UNANSWERED_MAX: usize = 2;
+/// With several batches unanswered the leader is behind, and fewer, longer ones cost it less. So each further one makes
+/// the interval so much longer, up to a limit.
 const CONGESTED_INTERVALS: u32 = 4;
+const CONGESTIONS_MAX: usize = 3;
 
 /// Errands for the leader, each of which gets an answer.
 pub struct Lane<E, A> {
     waiting: Mutex<Vec<Waiting<E, A>>>,
-    /// Each unanswered batch holds a clone.
     has_news: Arc<Notify>,
+    /// Each unanswered batch holds a clone.
+    unanswered: Arc<()>,
     room: Semaphore,
 }
 
@@ -37,7 +39,8 @@ struct Waiting<E, A> {
 
 impl<E, A> Default for Lane<E, A> {
     fn default() -> Self {
-        Self { waiting: Mutex::default(), has_news: Arc::default(), room: Semaphore::new(ROOM_BYTES) }
+        let (waiting, has_news, unanswered) = Default::default();
+        Self { waiting, has_news, unanswered, room: Semaphore::new(ROOM_BYTES) }
     }
 }
 
@@ -76,12 +79,13 @@ impl<E, A: Send + 'static> Lane<E, A> {
             // What did not fit follows at once.
             sent_at = self.waiting.lock().is_empty().then(Instant::now);
             let (errands, mut askers): (Vec<_>, Vec<_>) = batch.into_iter().map(|it| (it.errand, it.answer)).unzip();
-            let (sent, has_news) = (send(leader, errands), self.has_news.clone());
+            let (sent, has_news, unanswered) = (send(leader, errands), self.has_news.clone(), self.unanswered.clone());
             tokio::spawn(async move {
                 let answers = tokio::select! { biased;
-                    _ = join_all(askers.iter_mut().map(oneshot::Sender::closed)) => return,
+                    _ = join_all(askers.iter_mut().map(oneshot::Sender::closed)) => Ok(Vec::new()),
                     answers = sent => answers,
                 };
+                drop(unanswered);
                 has_news.notify_one();
                 match answers {
                     Ok(answers) => askers.into_iter().zip(answers).for_each(|(it, answer)| _ = it.send(Ok(answer))),
@@ -93,7 +97,8 @@ impl<E, A: Send + 'static> Lane<E, A> {
 
     async fn until_due(&self, sent_at: Option<Instant>) {
         loop {
-            let times = if Arc::strong_count(&self.has_news) > UNANSWERED_MAX { CONGESTED_INTERVALS } else { 1 };
+            let congestions = Arc::strong_count(&self.unanswered).saturating_sub(2).min(CONGESTIONS_MAX);
+            let times = CONGESTED_INTERVALS.pow(congestions as u32);
             let due =
                 |it: &Waiting<E, A>| it.not_before.max(sent_at.map_or(it.not_before, |at| at + it.interval * times));
             let due = self.waiting.lock().iter().map(due).min();

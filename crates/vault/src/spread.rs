@@ -43,6 +43,9 @@ const DISK_WAIT_MAX: Duration = Duration::from_secs(5);
 const LAST_RESORT_WAIT: Duration = Duration::from_secs(60);
 /// How often a wait looks at which boxes are down.
 const HEALTH_INTERVAL: Duration = Duration::from_millis(100);
+/// Only the last few are given up on in haste. On a busy segment many straggle, and so would those asked in their place.
+const KEEPERS_PER_STRAGGLER: usize = 4;
+const FEW_MIN: usize = 2;
 /// Fewer may be no more than answers to other boxes.
 const MOVED_BYTES_MIN: u64 = 4 << 10;
 
@@ -220,7 +223,7 @@ impl<'a> Spread<'a> {
         let late = self.pending.difference(&self.lagging).count();
         let is_general = late > self.object.placement.keepers.len().max(self.vault.0.config.s.into());
         if self.is_urgent && !is_general && self.top_ups == 0 && !self.is_queueing() {
-            return self.urgent_patience();
+            return if self.are_few(late) { self.urgent_patience() } else { GRACE_MIN };
         }
         let least = match is_general {
             true if self.pending.contains(&self.vault.0.link.id()) => STALLED_DISKS_WAIT,
@@ -231,6 +234,11 @@ impl<'a> Spread<'a> {
             return least + self.queueing_time_max();
         }
         self.patience(least)
+    }
+
+    fn are_few(&self, late: usize) -> bool {
+        let keepers = self.object.placement.keepers.len();
+        late < keepers && (late <= FEW_MIN || late * KEEPERS_PER_STRAGGLER < keepers)
     }
 
     /// All members hear the object at once, so those that keep pace are no further behind the rest than the rest were apart.
@@ -266,7 +274,7 @@ impl<'a> Spread<'a> {
                 Vec::from_iter(self.pending.difference(&self.lagging).copied().filter(|&node| is_awaited(node)));
             // While most are awaited, they are all waiting for the same thing. And a busy box straggles now and then,
             // but to leave it out costs every job over this object some coding gain, which only haste is worth.
-            let are_few = self.is_urgent && awaited.len() < self.object.placement.keepers.len();
+            let are_few = self.is_urgent && self.are_few(awaited.len());
             let gone = Vec::from_iter(
                 awaited.iter().filter(|&&node| !if are_few { link.keeps_pace(node) } else { link.is_up(node) }),
             );
