@@ -101,4 +101,11 @@ The keepers were also asked about every object of the window after each round th
 Storm seed 5500015 missed a deadline. Its job left out four files of a lossy segment, and then waited for that segment's manifest, which it needed to name the others. The rule took the manifest for left out too.
 Such a job now makes way for one without the whole segment.
 
+## Acquittal
+
+Two stalls that meet two questions look just like a bad uplink, and only the time afterwards tells them apart. So a poor segment that passes two trials in a row is now acquitted. In the test it was poor for 8.1 s after its last stall, and is for under 3. One that loses half stays poor.
+A shorter memory for all was not built, since a lossy segment is proven only now and then. A thin uplink passes while it carries nothing, so each acquittal doubles the trials that the next one takes.
+
+## Tests that failed again
+
 With all later changes merged, two tests that had passed failed again, and are now known issues. A stream's rows are missing from live figures at losses of 85 and 92%. The small grid with hiccups takes 27 s, for a limit of 20. Neither was traced.

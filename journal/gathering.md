@@ -64,6 +64,23 @@ But a job waits only for a segment's *last* file. A receipt that names one file 
 - A voter's segment pays for every listing once: 0.2 to 0.3 s at 2,000 boxes.
 - The leader applies 4,000 commands at the close on one thread. That was not timed on an idle machine.
 
+## Boxes that are all busy
+
+`xorcast-sim main-job --files 4 --file-gap 8 --spools --faults 3% --cores 0.035` had its files stored 2.7 s after the close, and listed only after 8 to 10. A box that is short of processor time says so when it is pinged, and then straggles at once.
+So each box tried four gatherers and then itself, and each of the many small batches went to 24 voters. Likewise each put gave up on a dozen members, and on those that it asked in their place.
+
+| One seed | Batches | Pings | Pin, s | Result, s | Control on the busiest segment, s | CPU-seconds |
+|---|---|---|---|---|---|---|
+| Before | 266 | 28,020 | 10.1 | 12.2 | 3.9 | 29.3 |
+| A put pings only its last few keepers | 142 | 11,454 | 5.0 | 8.2 | 1.4 | 17.8 |
+| Or else: each further gatherer has four times as long, a busy segment keeps to one, and unanswered batches slow the next. These were not timed apart | 78 | 12,180 | 6.3 | 8.1 | 1.1 | 15.8 |
+| Both | 60 | 7,476 | 5.0 | 7.0 | 0.8 | 14.7 |
+
+On 12 segments at 0.05 of a core, which had no such collapse, the result went from 5.97 to 5.72 s.
+
+The cause is in the pings, but to ignore a stall there was not built: it is the only sign of a box that runs in short slices on a full segment, and jobs need that.
+The price is that a put with over four dead members, which nobody has missed yet, waits 300 ms before it asks others.
+
 ## Long answers
 
 After the next run's result, the leader's segment was full of control for 40 s, and a request for the job's input failed. That answer lists 30,000 files, and a client asks a further box every 200 ms, up to 16. This cause was found by reading, and not in that run's traffic.

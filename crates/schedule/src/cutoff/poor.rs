@@ -2,7 +2,7 @@
 //!
 //! Polls get lost on sound segments too, and faults that follow each other leave as many waits as faults that come at once.
 //! So the waits of the last seconds only make a segment a *suspect*. It is poor once the waits of one moment prove that, at
-//! question after question.
+//! question after question. Stalls in quick succession look the same, so a poor segment that passes its trials is *acquitted*.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -22,6 +22,11 @@ const PATIENCE: Duration = Duration::from_millis(500);
 const DOUBTED_MAX: usize = 8;
 /// With more, the grid is overloaded.
 const FALSE_ALARMS_MAX: usize = 2;
+/// In a row, for an acquittal. Each earlier one doubles them, since a thin uplink passes while it carries nothing.
+const PASSES_MIN: u32 = 2;
+const ACQUITTALS_MEMORY: Duration = Duration::from_secs(60);
+/// Between two questions. After more, the boxes have forgotten how the trial went that the first began.
+const TRIAL_GAP_MAX: Duration = Duration::from_millis(1_400);
 
 pub(super) type Answers = BTreeMap<NodeId, Option<Waits>>;
 
@@ -36,11 +41,20 @@ pub(super) struct Complaints {
     proofs: Spells,
     /// The poor ones, and when each was last proven so.
     proven_at: BTreeMap<SegmentId, Instant>,
+    /// The boxes that had nothing overdue at the last question.
+    content: BTreeSet<NodeId>,
+    follows_a_trial: bool,
+    /// Of the poor ones that the last question found well.
+    passes: BTreeMap<SegmentId, u32>,
+    acquittals: Vec<(SegmentId, Instant)>,
 }
 
 impl Complaints {
     /// That a segment seems down to some boxes is news only of one that `is_steady` for the asker.
     pub fn note(&mut self, answers: Answers, is_steady: impl Fn(NodeId) -> bool, now: Instant) {
+        let is_content = |(&node, waits): (&NodeId, &Option<Waits>)| waits.as_ref()?.now.is_empty().then_some(node);
+        self.content = answers.iter().filter_map(is_content).collect();
+        self.follows_a_trial = self.asked_at.is_some_and(|at| now - at < TRIAL_GAP_MAX);
         for (node, mut answer) in answers {
             for overdue in answer.iter_mut().flat_map(|it| [&mut it.lately, &mut it.now]) {
                 overdue.retain(|&(other, why)| why != Overdue::Unreached || is_steady(other));
@@ -102,7 +116,26 @@ impl Complaints {
         let poor =
             Vec::from_iter(proven.into_iter().filter(|it| lasting.contains(it) || self.proven_at.contains_key(it)));
         self.proven_at.extend(poor.into_iter().map(|it| (it, now)));
+        self.acquit(view, now);
         self.proven_at.keys().copied().collect()
+    }
+
+    /// A segment passes if over three quarters of its boxes that are up have answered, and had nothing overdue.
+    fn acquit(&mut self, view: &View, now: Instant) {
+        let is_well = |&(&segment, &proven_at): &(&SegmentId, &Instant)| {
+            let up = || view.grid.nodes_on(segment).filter(|it| !view.dead.contains(it));
+            proven_at < now && 4 * up().filter(|it| self.content.contains(it)).count() > 3 * up().count()
+        };
+        let passes =
+            |it| self.passes.get(it).filter(|_| self.follows_a_trial).unwrap_or(&0) + u32::from(self.follows_a_trial);
+        self.passes = self.proven_at.iter().filter(is_well).map(|(it, _)| (*it, passes(it))).collect();
+        self.acquittals.retain(|it| now - it.1 < ACQUITTALS_MEMORY);
+        let earlier = |segment| self.acquittals.iter().filter(|it| it.0 == segment).count();
+        let acquitted = Vec::from_iter(self.passes.extract_if(.., |&it, passes| *passes >= PASSES_MIN << earlier(it)));
+        for (segment, _) in acquitted {
+            self.proven_at.remove(&segment);
+            self.acquittals.push((segment, now));
+        }
     }
 
     pub fn just_proven(&self) -> BTreeSet<SegmentId> {
@@ -110,7 +143,7 @@ impl Complaints {
     }
 
     pub fn has_open_case(&self) -> bool {
-        self.suspects.iter().any(|it| !self.proven_at.contains_key(it))
+        !self.passes.is_empty() || self.suspects.iter().any(|it| !self.proven_at.contains_key(it))
     }
 
     pub fn is_unsteady(&self, now: Instant) -> bool {

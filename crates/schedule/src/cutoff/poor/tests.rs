@@ -190,3 +190,25 @@ async fn a_segment_that_has_stalled_for_a_moment_is_a_suspect_and_no_more() {
     sleep(Duration::from_secs(2)).await;
     assert!(tokio::join!(biased; site.pause_for(6..12, 700), site.ever_poor(6, true)).1.is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_stalled_again_and_again_is_not_poor_for_long_and_a_lossy_one_stays_so() {
+    for is_lossy in [false, true] {
+        let site = Site::new(Grid::uniform(3, 6), 1, 20_000_000).await;
+        site.pull(|_| 3).await;
+        let (mut complaints, grid) = (Complaints::default(), site.network.grid());
+        let mut is_poor = async || {
+            let stall = site.pause_for(6..12, if complaints.proven_at.is_empty() { 700 } else { 0 });
+            tokio::join!(biased; stall, site.ask(&mut complaints));
+            let suspects = complaints.suspect(&view(&grid), false);
+            let poor = complaints.judge(&view(&grid), &suspects, false, Instant::now());
+            sleep(Duration::from_millis(500)).await;
+            !poor.is_empty()
+        };
+        assert!(!is_poor().await && is_poor().await);
+        site.network.set_uplink_loss(SegmentId(1), if is_lossy { 0.5 } else { 0.0 });
+        let began = Instant::now();
+        while is_poor().await && began.elapsed() < MEMORY {}
+        assert_eq!(began.elapsed() > Duration::from_secs(3), is_lossy, "{:?}", began.elapsed());
+    }
+}
