@@ -55,6 +55,30 @@ There it must now ask whether a share is NULL, and its filters, tried with NULL,
 The same tester withdrew one station from a forecast that pools them. The census knew only the columns that the query reads, and only stations with a row in its range. It now goes by the table's whole key, and looks 100 windows further back. Without a key it counts the rows of each time.
 A forecast that turned to a new column also lost its history, which had its counts and was NULL there. A CSV result that lacks one of the present columns now counts as missing.
 
+## A station must be remembered, and not looked for
+
+Any look back has an end: 100 windows on the grid, a few on an island, and a day at most, since rows expire. So the log now has a *roster* of the series that each forecast has had, and the briefing takes it to the islands.
+The roster says up to which window and position of the log it has read. The leader reads what is older and has changed since, such as history that is loaded late. An island holds its warnings if its pages do not reach back to the roster.
+
+| Option | Why not |
+|---|---|
+| Look back over all that is kept, each time | Rows expire and are withdrawn, and a year of weather would be read in every window |
+| Remember the stations with the warning | One that fell silent before the warning was raised would be forgotten |
+| Keep the roster on the board | The two would compete for one entry's 256 KiB |
+| Store it in every window | Each change of a setting is a line of the audit log, which is bounded. It is stored on news, and every 50 windows |
+| Forget a station after some long time | That is the same false all-clear, later. An operator ends one with `accept-counts` |
+
+## A column that was added later
+
+The first fix compared headers of CSV, in results that count readings and are not sifted. It missed Parquet, sifted history and uncounted history, and held keys for a column that no query read.
+Now the query's plan names the columns, and the reader's own matching of names looks for them in every result that may be used. Committed results of the same SQL over the same tables are looked at once.
+
+## Shares on an island
+
+With NULL shares, `WHERE missing_share < 0.1` dropped all of an island's history and raised nothing, and `coalesce(missing_share, 0)` kept its short windows.
+A page now carries the very column that a job would read, and an island's own result its live shares. That costs a segment up to 13 more outputs for each page, so it is done only if some chain's SQL names the column.
+To estimate the shares from the pages alone would cost nothing, but the island would then sift other rows than the grid.
+
 ## What still holds too much
 
 Without `--expected`, the keys' highest counts must lie in eight results. Twelve feeders that each once had one reading more were enough to hold four whole ones for good.
@@ -62,4 +86,4 @@ A bound on what was forgotten would mend that, but the largest forgotten lead is
 
 ## What it cannot see
 
-Without `--expected`, a count that is level hides a dead meter behind a new or moved one. A fallback that the SQL itself makes, such as `coalesce(rating, 1e9)`, is an answer.
+Without `--expected`, a count that is level hides a dead meter behind a new or moved one. A station whose rows had all expired before the alert was set, or before its query began to tell stations apart by other columns, is not known. A fallback that the SQL itself makes, such as `coalesce(rating, 1e9)`, is an answer.

@@ -60,6 +60,11 @@ SQL = {
     " FROM results.load l JOIN ratings r USING (feeder), weather WHERE ts = window_end() GROUP BY 1",
     "solar": f"CREATE TABLE solar (ts TIMESTAMP, kw INTEGER) WITH (window_seconds = {WINDOW_S})",
     "recent": "SELECT feeder, min(kw) AS kw FROM results.load GROUP BY 1 HAVING min(kw) > 10",
+    "sifted": "SELECT feeder, min(kw) AS kw FROM results.load WHERE missing_share < 0.6 GROUP BY 1 HAVING min(kw) > 10",
+    "risen": "SELECT feeder FROM results.load WHERE missing_share < 0.2 GROUP BY 1 HAVING min(kw) = 2 AND sum(CAST(kw = 30 AS INTEGER)) > 3",
+    "stations": "CREATE TABLE stations (ts TIMESTAMP, name VARCHAR, temp INTEGER, PRIMARY KEY (name, ts))"
+    f" WITH (window_seconds = {WINDOW_S})",
+    "pooled": "SELECT feeder, max(kw + temp) AS kw FROM results.load, stations WHERE ts = window_end() GROUP BY 1 HAVING max(kw + temp) > 10",
     "both": "SELECT feeder, sum(kw) + coalesce((SELECT sum(kw) FROM solar), 0) > 10 AS is_over, count(kw) AS n FROM readings GROUP BY 1",
     "direct": "SELECT feeder, sum(kw) > 10 AS is_over, count(kw) AS n FROM readings GROUP BY 1",
 }
@@ -261,7 +266,7 @@ def setUpModule() -> None:
     start("messages", *subscribe())
     for name, sql in SQL.items():
         (ROOT / f"{name}.sql").write_text(sql)
-    for table in ["readings", "weather", "wind", "solar", "ratings"]:
+    for table in ["readings", "weather", "wind", "solar", "stations", "ratings"]:
         xorcast(f"table create --schema {table}.sql")
     for feeder, box in FEEDERS.items():
         xorcast(f"table start-feeding --table readings --node {node(box)['name']}")
@@ -582,6 +587,7 @@ class Warnings(unittest.TestCase):
         xorcast("load --table solar solar.csv")
         for name, options in [
             ("recent", f"--lookback {2 * WINDOW_S}"),
+            ("sifted", f"--lookback {6 * WINDOW_S}"),
             (
                 "both",
                 "--lookback 0 --lookahead 0 --when is_over --key feeder --count n",
@@ -592,7 +598,8 @@ class Warnings(unittest.TestCase):
             )
             self.addCleanup(xorcast, f"schedule remove --name {name}")
         loads[own] = OVER
-        eventually(lambda: {("recent", own), ("both", own)} <= set(at_alertmanager()))
+        raised = {("recent", own), ("sifted", own), ("both", own)}
+        eventually(lambda: raised <= set(at_alertmanager()))
         xorcast(f"cluster fault isolate {FEEDERS[own] // 3}")
         self.addCleanup(xorcast, f"cluster fault rejoin {FEEDERS[own] // 3}")
 
@@ -603,13 +610,61 @@ class Warnings(unittest.TestCase):
                 for it in found["firing"]
             )
 
-        eventually(lambda: all(says(it, "") for it in ["recent", "both"]))
+        eventually(lambda: all(says(it, "") for it in ["recent", "sifted", "both"]))
         loads[own] = SHORT
         eventually(lambda: says("recent", "lacks 50.00%"))
         loads[own] = FINE
         eventually(lambda: says("recent", "looks back on"))
-        eventually(lambda: at_alertmanager() == [("both", own)])
+        eventually(lambda: at_alertmanager() == [("both", own), ("sifted", own)])
+        self.assertTrue(says("sifted", "reads missing_share"))
         self.assertTrue(says("both", "may lack input"))
+
+    def set_alert(self, name: str, options: str) -> None:
+        xorcast(
+            f"schedule set --name {name} --sql {name}.sql --alert feeder --grace 1 --stale-after 600 {options}"
+        )
+        self.addCleanup(xorcast, f"schedule remove --name {name}")
+
+    def isolate(self, feeder: str) -> None:
+        xorcast(f"cluster fault isolate {FEEDERS[feeder] // 3}")
+        self.addCleanup(xorcast, f"cluster fault rejoin {FEEDERS[feeder] // 3}")
+
+    def test_an_island_raises_a_warning_from_history_that_is_sifted(self) -> None:
+        own = WEST if leader() < 6 else NORTH
+        self.set_alert("risen", f"--lookback {40 * WINDOW_S}")
+        # The alert must keep the grid's whole results, drop its short ones, and keep the island's own.
+        for kws, windows in [(FINE, 2), (SHORT, 4)]:
+            loads[own] = kws
+            time.sleep(windows * WINDOW_S)
+        self.isolate(own)
+        loads[own] = [15, 15]
+        eventually(lambda: ("risen", own) in at_alertmanager())
+
+    def test_an_island_misses_a_station_of_which_it_has_no_row(self) -> None:
+        own = WEST if leader() < 6 else NORTH
+        now = int(time.time()) // WINDOW_S * WINDOW_S
+        times = range(now - 1500, now + 600, WINDOW_S)
+        rows = "".join(f"{iso(it)},mild,0\n" for it in times)
+        (ROOT / "stations.csv").write_text(
+            f"ts,name,temp\n{iso(times[0])},hot,20\n{rows}"
+        )
+        xorcast("load --table stations stations.csv")
+        self.set_alert("pooled", f"--lookback 0 --lookahead {WINDOW_S} --forecasts")
+        loads[own] = OVER
+        eventually(lambda: ("pooled", own) in at_alertmanager())
+        time.sleep(2 * WINDOW_S)
+        self.isolate(own)
+        loads[own] = FINE
+
+        def is_held() -> bool:
+            found = listed(f"--node {node(FEEDERS[own])['name']}")
+            self.assertIn(("pooled", own), at_alertmanager())
+            return found["island"] and any(
+                "series hot" in (it["unknown"] or "") for it in found["firing"]
+            )
+
+        eventually(is_held)
+        eventually(lambda: at_alertmanager() == [("pooled", own)])
 
     def test_other_boxes_send_over_tls_for_a_leader_that_is_barred(self) -> None:
         make_certificates()

@@ -18,7 +18,7 @@ mod index;
 mod plan;
 mod writer;
 
-pub use csv::{cells, cells_at, header_of, keep_rows, lines, place_of};
+pub use csv::{cells, cells_at, header_of, keep_rows, lines, place_of, spellings};
 pub use index::{Index, Rows, Table};
 pub use plan::{Loose, Stock, Stored, Task, tasks};
 pub use writer::{MEMBERS_MAX, Writer};

@@ -13,6 +13,8 @@ use xorcast_store::Disk;
 use crate::{History, Live, Usual, first_recent, obstacle};
 
 const FILE: &str = "live/briefing";
+/// The setting that has the series which tables of forecasts owe.
+pub const ROSTERS: &str = "series of forecasts";
 
 /// A stored format. It has the schedules that can have live results, and the tables that they read.
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
@@ -88,7 +90,8 @@ impl Briefing {
         history: History,
     ) -> Self {
         let (schedules, wide_schedules) = state.ranked_schedules().into_iter().partition(Self::covers);
-        let settings = [WARNINGS, RECEIVERS].into_iter().filter_map(|it| Some((it.to_owned(), state.setting(it)?)));
+        let settings =
+            [WARNINGS, RECEIVERS, ROSTERS].into_iter().filter_map(|it| Some((it.to_owned(), state.setting(it)?)));
         let mut briefing = Self { schedules, wide_schedules, settings: settings.collect(), history, ..Self::default() };
         for RankedSchedule { name, schedule, .. } in &briefing.schedules {
             let version = |table: &String| Some(state.input().lookup_version(table, None)?.0);

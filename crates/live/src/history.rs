@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use minicbor::{Decode, Encode};
 use xorcast_catalog::{RankedSchedule, Rule, State, Table, schedule_behind, window_after};
 use xorcast_model::Window;
+use xorcast_model::engine::SHARE_COLUMN;
 
 use crate::life_s;
 
@@ -16,6 +17,10 @@ const BYTES_MAX: u64 = 512 << 20;
 /// So long a cut can go by the forecasts from before it.
 const AHEAD_S: i64 = 7 * 86_400;
 const AHEAD_WINDOWS_MAX: i64 = 1_000;
+/// So many are kept before those that are read. They show which series a table of forecasts has had lately.
+pub const EARLIER_FORECAST_WINDOWS: i64 = 100;
+/// Added to the edition of a result whose page has its missing shares.
+pub(crate) const WITH_SHARES: u64 = 1 << 32;
 
 /// By table. A stored format.
 pub type History = BTreeMap<String, Shelf>;
@@ -43,7 +48,7 @@ pub struct Shelf {
 
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
 pub struct Listed {
-    /// A result's revision, or when a table's window last changed. It only rises, and is never 0.
+    /// A result's revision, perhaps with its shares, or when a table's window last changed. It is never 0.
     #[n(0)]
     pub edition: u64,
     #[n(1)]
@@ -100,15 +105,18 @@ pub(crate) fn list(state: &State, now_unix_s: i64) -> History {
             shelf.span_s = shelf.span_s.max(span_s);
         }
     }
+    // To count them takes a segment up to 13 outputs for each page. A `*` may pass them on to another query.
+    let has_shares = chains.iter().any(|it| it.schedule.sql.to_lowercase().contains(SHARE_COLUMN));
     let mut bytes_left = BYTES_MAX;
     for (name, shelf) in &mut history {
         let source = schedule_behind(name).and_then(|name| all.iter().find(|it| it.name == name));
         shelf.table = state.input().table(name);
+        shelf.span_s += shelf.table.as_ref().map_or(0, |it| EARLIER_FORECAST_WINDOWS * i64::from(it.window_s));
         shelf.accepted_from = source.and_then(|it| state.accepted_from(&it.name));
         shelf.first_filled =
             state.input().first_filled(name, Window::EARLIEST..Window::containing(now_unix_s + AHEAD_S, 1));
         let pages = match (source, &shelf.table) {
-            (Some(source), _) => Ok(results(state, source, now_unix_s - shelf.span_s, now_unix_s)),
+            (Some(source), _) => Ok(results(state, source, has_shares, now_unix_s - shelf.span_s, now_unix_s)),
             (None, Some(table)) => forecasts(state, table, now_unix_s - shelf.span_s, now_unix_s),
             (None, None) => Err(format!("table {name:?} is gone")),
         };
@@ -143,12 +151,15 @@ fn steps(from_unix_s: i64, to_unix_s: i64, window_s: u32) -> impl Iterator<Item 
     starts.map(|start_unix_s| Window { start_unix_s })
 }
 
-fn results(state: &State, of: &RankedSchedule, from_unix_s: i64, now_unix_s: i64) -> Pages {
+fn results(state: &State, of: &RankedSchedule, has_shares: bool, from_unix_s: i64, now_unix_s: i64) -> Pages {
     let page = |window| {
         let job = state.result(&of.name, window)?;
         Some((
             window,
-            Listed { edition: job.revision.into(), is_provisional: job.is_provisional() },
+            Listed {
+                edition: u64::from(job.revision) + if has_shares { WITH_SHARES } else { 0 },
+                is_provisional: job.is_provisional(),
+            },
             job.output_bytes()?,
         ))
     };

@@ -16,7 +16,7 @@ use xorcast_net::{Class, Service};
 use crate::Live;
 use crate::briefing::Edition;
 use crate::calls::Request;
-use crate::history::{History, PAGE_BYTES_MAX};
+use crate::history::{History, PAGE_BYTES_MAX, WITH_SHARES};
 
 const FOLDER: &str = "live-history";
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
@@ -42,9 +42,19 @@ pub struct PageId {
 #[cbor(flat)]
 pub enum Page {
     #[n(0)]
-    Output(#[n(0)] OutputFormat, #[cbor(n(1), with = "cbor::shared")] Bytes),
+    Output(#[n(0)] OutputFormat, #[cbor(n(1), with = "cbor::shared")] Bytes, #[cbor(n(2), default)] PageShares),
     #[n(1)]
     Chunks(#[cbor(n(0), with = "cbor::shared")] Vec<Bytes>),
+}
+
+/// The column `missing_share` of an output. A stored format.
+#[derive(Clone, Default, Encode, Decode)]
+pub struct PageShares {
+    #[n(0)]
+    pub of_rows: Vec<Option<f64>>,
+    /// That of each further row.
+    #[n(1)]
+    pub overall: Option<f64>,
 }
 
 /// Has a box with this edition of the briefing remove what it no longer needs. The reply is what it lacks.
@@ -77,6 +87,15 @@ pub(crate) fn serve(live: &Live) {
 impl PageId {
     pub fn new(table: &str, window: Window, edition: u64) -> Self {
         Self { table: Digest::of(table.as_bytes()), window, edition }
+    }
+
+    /// Of a committed result.
+    pub fn revision(self) -> u32 {
+        (self.edition % WITH_SHARES) as u32
+    }
+
+    pub fn has_shares(self) -> bool {
+        self.edition >= WITH_SHARES
     }
 
     fn file(self) -> String {
@@ -121,9 +140,9 @@ impl Live {
     }
 
     /// For an island's own result of a closed window. It does not wait for the other boxes.
-    pub async fn keep_live_page(&self, id: PageId, csv: Bytes) {
+    pub async fn keep_live_page(&self, id: PageId, csv: Bytes, shares: PageShares) {
         if csv.len() as u64 <= PAGE_BYTES_MAX {
-            let (record, live) = (self.seal(Page::Output(OutputFormat::Csv, csv)).await, self.clone());
+            let (record, live) = (self.seal(Page::Output(OutputFormat::Csv, csv, shares)).await, self.clone());
             _ = self.disk.put(&id.file(), record.clone()).await;
             let others = Vec::from_iter(self.neighbours().into_iter().filter(|&it| it != self.link.id()));
             tokio::spawn(async move { live.ask_all(&others, &KeepPage(id, record), ANSWER_WAIT_MAX).count().await });

@@ -23,8 +23,8 @@ pub use key::Key;
 pub use read::{BadRows, CsvAs, MESSAGE_END, MessageRow, Reader, garbled_lines, infer, measurements, message_rows};
 pub use rereading::Rereading;
 pub use write::{
-    ParquetWriter, columns_as_csv, csv_header, has_lone_empty_cell, read_result, result_columns, result_places,
-    result_schema, share_column, write_csv_rows,
+    ParquetWriter, columns_as_csv, csv_header, has_lone_empty_cell, lacking_column, read_result, result_columns,
+    result_places, result_schema, share_column, write_csv_rows,
 };
 
 const SECOND_US: i64 = 1_000_000;

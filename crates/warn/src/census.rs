@@ -5,8 +5,10 @@ use std::ops::Range;
 
 use xorcast_model::Window;
 
+use crate::Roster;
+use crate::roster::Series;
+
 const TIMES_MAX: usize = 100_000;
-const EARLIER_WINDOWS: usize = 100;
 
 /// What the log knows of such a table.
 #[derive(Clone, Debug, PartialEq)]
@@ -18,24 +20,22 @@ pub struct Calendar {
     pub filled: Vec<Window>,
 }
 
-impl Calendar {
-    /// The census takes in these windows too, so that a series is missed even if all its rows of the owed time are gone.
-    pub fn just_before(&self) -> BTreeSet<Window> {
-        self.filled.iter().rev().filter(|&&it| it < self.owed.start).take(EARLIER_WINDOWS).copied().collect()
-    }
-}
-
 pub struct Census {
+    /// Those that tell series apart.
+    pub columns: Vec<String>,
     /// By series, in seconds.
-    times: BTreeMap<Vec<String>, BTreeSet<i64>>,
+    times: BTreeMap<Series, BTreeSet<i64>>,
+    /// Of the time that is owed.
+    start: i64,
     due: BTreeSet<i64>,
 }
 
 impl Census {
     /// Each row of `csv` has a time, and then the name of a series.
     pub fn read(csv: &[u8], Calendar { window_s, owed, filled }: &Calendar) -> Result<Self, String> {
-        let mut times = BTreeMap::<_, BTreeSet<i64>>::new();
-        for row in csv::Reader::from_reader(csv).records() {
+        let (mut reader, mut times) = (csv::Reader::from_reader(csv), BTreeMap::<_, BTreeSet<i64>>::new());
+        let columns = reader.headers().map_err(|error| error.to_string())?.iter().skip(1).map(str::to_owned).collect();
+        for row in reader.records() {
             let row = row.map_err(|error| error.to_string())?;
             let series = Vec::from_iter(row.iter().skip(1).map(str::to_owned));
             times.entry(series).or_default().insert(row[0].parse().map_err(|_| "a row has no time")?);
@@ -45,19 +45,32 @@ impl Census {
         let step_s = gaps.min().unwrap_or((*window_s).into());
         let (start, end) = (owed.start.start_unix_s, owed.end.start_unix_s);
         let known = times.values().flatten().copied().chain(filled.iter().map(|it| it.start_unix_s)).next();
-        times.values_mut().for_each(|it| it.retain(|&time| time >= start));
         let first = start + (known.unwrap_or(start) - start).rem_euclid(step_s);
         let due = BTreeSet::from_iter((first..end).step_by(step_s as usize).take(TIMES_MAX + 1));
-        if due.len() > TIMES_MAX { Err(format!("it has over {TIMES_MAX} times")) } else { Ok(Self { times, due }) }
+        if due.len() > TIMES_MAX {
+            Err(format!("it has over {TIMES_MAX} times"))
+        } else {
+            Ok(Self { columns, times, start, due })
+        }
+    }
+
+    /// The roster gains the series that it lacks, and just its own are then due.
+    pub fn enrol(&mut self, roster: &mut Roster) {
+        self.times.retain(|_, it| it.last().copied() >= roster.since.map(|it| it.start_unix_s));
+        roster.series.extend(self.times.keys().cloned());
+        roster.series.iter().for_each(|it| _ = self.times.entry(it.clone()).or_default());
     }
 
     /// Those that it has or should have.
     pub fn times(&self) -> Vec<i64> {
-        BTreeSet::from_iter(self.times.values().flatten().chain(&self.due).copied()).into_iter().collect()
+        BTreeSet::from_iter(self.times.values().flat_map(|it| it.range(self.start..)).chain(&self.due).copied())
+            .into_iter()
+            .collect()
     }
 
-    /// Whether some series should have values for this time, and has none.
-    pub fn lacks(&self, time: i64) -> bool {
-        self.due.contains(&time) && (self.times.is_empty() || self.times.values().any(|it| !it.contains(&time)))
+    /// A series that should have values for this time, and has none. Its name may be empty.
+    pub fn lacking(&self, time: i64) -> Option<&[String]> {
+        let short = self.times.iter().find(|it| !it.1.contains(&time)).map(|it| &it.0[..]);
+        short.or(self.times.is_empty().then_some(&[])).filter(|_| self.due.contains(&time))
     }
 }

@@ -9,6 +9,7 @@
 //! | `version` | Which of two results is the newer |
 //! | `finding` | Which keys one result raises, and of which others it proves that they are clear |
 //! | `ledger`, `census` | Which keys are short in a history, and where a table of forecasts has holes |
+//! | `roster` | The series that such a table owes |
 //! | `sentry` | An alert's newest finding, and whether that is stale |
 //! | `board` | What is firing. The log keeps it, so that a warning outlasts results that know nothing of its key |
 //! | `view` | What a receiver must be told, given what it holds |
@@ -19,6 +20,7 @@ mod census;
 mod finding;
 mod ledger;
 mod receiver;
+mod roster;
 mod send;
 mod sentry;
 mod version;
@@ -29,6 +31,7 @@ pub use census::{Calendar, Census};
 pub use finding::{Figures, Finding, Shares, Sight, Witness, keys_in};
 pub use ledger::{Ledger, Look};
 pub use receiver::{Receiver, Receivers};
+pub use roster::{Roster, RosterName, Rosters};
 pub use send::{Held, Sender, connect, visit};
 pub use sentry::{Sentry, Terms};
 pub use version::Version;

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::{Plan, Query, Result};
+use bytes::Bytes;
+
+use super::{OutputFormat, Plan, Query, QueryTable, Result};
 use crate::Window;
 
 /// By table, every time that its rows may have or should have, in seconds since 1970.
@@ -26,6 +28,15 @@ pub trait Examiner: Send + Sync {
 
     /// Whether it reads no `missing_share`, or provides for one that is NULL and keeps that row.
     fn does_without_shares(&self, query: &Query, times: &Times) -> Result<bool>;
+
+    /// The first of these columns of a table of results that this output lacks. To a query it is NULL there.
+    fn lacking_column(
+        &self,
+        table: &QueryTable,
+        columns: &[usize],
+        format: OutputFormat,
+        output: Bytes,
+    ) -> Result<Option<String>>;
 
     /// Gives each value of the column `key` for which the query's tests of readings come to true or false. It lacks those
     /// that a join drops, and those whose tests are NULL in any row. It refuses a join that could drop just some of a key's rows.

@@ -4,14 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::TryStreamExt;
 use tokio::time::timeout;
-use xorcast_archive::{keep_rows, place_of};
+use xorcast_archive::{cells_at, header_of, keep_rows, place_of, spellings};
 use xorcast_catalog::{
     Bundled, PAGE_ITEMS_MAX, RankedSchedule, results_definition, schedule_behind, scheduled_id, window_after,
 };
-use xorcast_live::{Briefing, Due, Figures, Label, Page, PageId, progress};
-use xorcast_model::engine::{OutputFormat, Plan, Query, QueryTable, Resources, ResultFile, RowNote, Source};
+use xorcast_live::{Briefing, Due, Figures, Label, Page, PageId, PageShares, progress};
+use xorcast_model::engine::{
+    OutputFormat, Plan, Query, QueryTable, Resources, ResultFile, RowNote, Sink, Source, check_may_go_on,
+};
 use xorcast_model::{Blob, OwnWindow, Window};
 use xorcast_net::Class;
 
@@ -26,6 +29,14 @@ const TEXT_BYTES_MAX: usize = 64 << 20;
 
 /// By column, the values of which an island has readings.
 pub(crate) type Keys = BTreeMap<String, BTreeSet<String>>;
+
+/// One of the results that a query reads.
+struct Output {
+    result: Bundled,
+    format: OutputFormat,
+    text: Bytes,
+    shares: PageShares,
+}
 
 impl Recipe {
     pub(super) fn new(
@@ -101,29 +112,24 @@ impl Node {
             }
             let (reading, mut files) = (Reading::new(table.clone(), Some(plan.clone())), Vec::new());
             for (window, rows) in self.not_ruled_out(&plan, &table, inputs.get(&table.name)).await? {
-                let (page, is_provisional, shares) = match rows {
+                let (page, is_provisional) = match rows {
                     Rows::Live(made) => {
-                        (Page::Output(OutputFormat::Csv, made.sheet.csv.clone()), true, made.sheet.row_shares.clone())
+                        (Page::Output(OutputFormat::Csv, made.sheet.csv.clone(), made.sheet.page_shares()), true)
                     }
-                    Rows::Kept { id, is_provisional } => {
-                        (self.page_of_keys(id, &keys).await?, is_provisional, Vec::new())
-                    }
+                    Rows::Kept { id, is_provisional } => (self.page_of_keys(id, &keys).await?, is_provisional),
                 };
                 match page {
                     Page::Chunks(stored) => stored.into_iter().try_for_each(keeper(own, &resources))?,
-                    Page::Output(_, text) if (text_bytes += text.len(), text_bytes).1 > TEXT_BYTES_MAX => {
+                    Page::Output(_, text, _) if (text_bytes += text.len(), text_bytes).1 > TEXT_BYTES_MAX => {
                         return Err(Error::invalid(format!(
                             "it would read over {} MiB of results on one box",
                             TEXT_BYTES_MAX >> 20
                         )));
                     }
-                    Page::Output(format, text) => {
+                    Page::Output(format, text, shares) => {
                         let result =
                             Bundled { window, revision: 0, member: 0, is_provisional, dropped_columns: Vec::new() };
-                        let row_notes =
-                            shares.into_iter().map(|missing_share| RowNote { window, is_provisional, missing_share });
-                        let file = reading.file(&result, vec![resources.scratch.keep(text)?], format);
-                        files.push((ResultFile { row_notes: row_notes.collect(), ..file }, result));
+                        files.push(Output { result, format, text, shares });
                     }
                 }
             }
@@ -133,10 +139,7 @@ impl Node {
         let run = self.cpu.heavy(move || {
             for (reading, files) in results {
                 let mut keep = keeper(chunks.entry(Source::Table(reading.table.name.clone())).or_default(), &resources);
-                let (noted, plain): (Vec<_>, Vec<_>) = files.into_iter().partition(|it| !it.0.row_notes.is_empty());
-                noted.iter().try_for_each(|it| plan.read_result(&reading.table, &it.0, &mut keep))?;
-                let plain = plain.into_iter().map(|(file, result)| Fetched::File(file, result));
-                reading.read(plain.collect(), &*plan, &resources.abandoned, &mut keep)?;
+                read_outputs(&reading, files, &*plan, &resources, &mut keep)?;
             }
             let mut answer = Vec::new();
             let conflicting_rows = run_alone(&*plan, chunks, &resources, &mut keeper(&mut answer, &resources))?;
@@ -164,20 +167,29 @@ impl Node {
 
     async fn page_of_keys(&self, id: PageId, keys: &Arc<Keys>) -> Result<Page> {
         let page = self.live.read_page(id).await.ok_or_else(|| Error::unavailable("its history has just changed"))?;
-        let (Page::Output(OutputFormat::Csv, text), keys) = (page.clone(), keys.clone()) else { return Ok(page) };
-        let narrow = |text: bytes::Bytes, (column, values): (&String, &BTreeSet<String>)| match place_of(&text, column)
-        {
-            Some(place) => keep_rows(&text, place, values).into(),
-            None => text,
+        let (Page::Output(OutputFormat::Csv, text, shares), keys) = (page.clone(), keys.clone()) else {
+            return Ok(page);
         };
-        Ok(Page::Output(OutputFormat::Csv, self.cpu.brief(move || keys.iter().fold(text, narrow)).await))
+        let narrow = |(text, mut shares): (Bytes, PageShares), (column, values): (&String, &BTreeSet<String>)| {
+            let Some(place) = place_of(&text, column) else { return (text, shares) };
+            if !shares.of_rows.is_empty() {
+                let (wanted, mut cells) = (spellings(values), cells_at(&text, place));
+                shares.of_rows.retain(|_| cells.next().is_some_and(|it| wanted.contains(it)));
+            }
+            (keep_rows(&text, place, values).into(), shares)
+        };
+        let (text, shares) = self.cpu.brief(move || keys.iter().fold((text, shares), narrow)).await;
+        Ok(Page::Output(OutputFormat::Csv, text, shares))
     }
 
     /// For this box's segment to keep.
-    pub(crate) async fn fetch_page(&self, table: String, PageId { window, edition, .. }: PageId) -> Result<Page> {
+    pub(crate) async fn fetch_page(&self, table: String, id @ PageId { window, .. }: PageId) -> Result<Page> {
         if let Some(name) = schedule_behind(&table) {
-            let file = self.output_of(&self.find_job(&scheduled_id(name, window, edition as u32)).await?, 0)?;
-            return Ok(Page::Output(file.format, file.pieces.try_collect::<Vec<_>>().await?.concat().into()));
+            let job = self.find_job(&scheduled_id(name, window, id.revision())).await?;
+            let output = Bytes::from(self.output_of(&job, 0)?.pieces.try_collect::<Vec<_>>().await?.concat());
+            let shares =
+                if id.has_shares() { self.share_column_of(&job, output.clone()).await? } else { PageShares::default() };
+            return Ok(Page::Output(job.format, output, shares));
         }
         let (mut chunks, mut after) = (Vec::new(), None);
         loop {
@@ -190,6 +202,46 @@ impl Node {
                 return Ok(Page::Chunks(chunks));
             }
         }
+    }
+}
+
+/// Turns them into chunks. It blocks.
+fn read_outputs(
+    reading: &Reading,
+    all: Vec<Output>,
+    plan: &dyn Plan,
+    resources: &Resources,
+    chunks: Sink<'_>,
+) -> Result<()> {
+    let has_shares = plan.reads_shares(&reading.table);
+    // Each file has a cost of its own, and a forecast reads thousands.
+    let are_alike = |a: &Output, b: &Output| {
+        has_shares && [a.format, b.format] == [OutputFormat::Csv; 2] && header_of(&a.text) == header_of(&b.text)
+    };
+    let mut plain = Vec::new();
+    for alike in all.chunk_by(are_alike) {
+        let Output { result, format, text, shares } = &alike[0];
+        let rest = alike[1..].iter().map(|it| it.text.slice(header_of(&it.text).len()..));
+        let pieces = [text.clone()].into_iter().chain(rest).map(|it| resources.scratch.keep(it));
+        let file = reading.file(result, pieces.collect::<std::io::Result<_>>()?, *format);
+        if has_shares {
+            check_may_go_on(&resources.abandoned)?;
+            let row_notes = alike.iter().flat_map(Output::row_notes).collect();
+            plan.read_result(&reading.table, &ResultFile { row_notes, missing_share: shares.overall, ..file }, chunks)?;
+        } else {
+            plain.push(Fetched::File(file, result.clone()));
+        }
+    }
+    reading.read(plain, plan, &resources.abandoned, chunks)
+}
+
+impl Output {
+    /// Of CSV, one for every row.
+    fn row_notes(&self) -> impl Iterator<Item = RowNote> {
+        let (Bundled { window, is_provisional, .. }, PageShares { of_rows, overall }) = (&self.result, &self.shares);
+        let rows = if self.format == OutputFormat::Csv { cells_at(&self.text, 0).count() } else { of_rows.len() };
+        let shares = of_rows.iter().chain(std::iter::repeat(overall)).take(rows);
+        shares.map(|&missing_share| RowNote { window: *window, is_provisional: *is_provisional, missing_share })
     }
 }
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use xorcast_archive::{cells, lines, place_of};
 use xorcast_catalog::Coverage;
+use xorcast_live::PageShares;
 
 pub(crate) struct Sheet {
     pub csv: Bytes,
@@ -35,6 +36,10 @@ impl Sheet {
             }
         }
         Self { csv: csv.into(), row_shares, shares }
+    }
+
+    pub fn page_shares(&self) -> PageShares {
+        PageShares { of_rows: self.row_shares.clone(), overall: None }
     }
 
     pub fn keys_in_reach(&self) -> BTreeSet<String> {

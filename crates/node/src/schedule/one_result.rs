@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use xorcast_catalog::{Bundled, Job, WRITTEN_OFF_RESULTS, results_definition};
-use xorcast_model::cbor;
+use xorcast_live::PageShares;
 use xorcast_model::engine::{EmptyCell, OutputFormat, Plan, QueryTable, RESULTS_PREFIX, ResultFile};
+use xorcast_model::{Scratch, cbor};
 
-use super::result_rows::Reading;
+use super::result_rows::{Fetched, Reading};
 use crate::{Error, ErrorKind, Node, OutputFile, Result, api};
 
 impl Node {
@@ -43,11 +45,7 @@ impl Node {
         let columns = self.cpu.heavy(move || engine.columns_of_result(&file, &likely, is_guess)).await?;
 
         let reading = Arc::new(Reading::new(table(&columns), None));
-        match self.add_shares_of(&reading, vec![((window, job.revision), is_provisional)]).await {
-            // Its keys are too many to count, so its shares are unknown.
-            Err(error) if error.kind == ErrorKind::Invalid => {}
-            outcome => outcome?,
-        }
+        self.add_shares_if_countable(&reading, &result).await?;
         let (fetched, engine) = (self.whole_file(&reading, result, pieces, job.format).await?, self.engine.clone());
         let convert = move || {
             let (mut files, mut parquet) = (Vec::new(), Vec::new());
@@ -71,6 +69,35 @@ impl Node {
             bytes: parquet.iter().map(|it| it.len() as u64).sum(),
             pieces: stream::iter(parquet).map(|it| Ok(it.read_all()?)).boxed(),
         })
+    }
+
+    /// The `missing_share` that a query of its table of results gets for this output.
+    pub(crate) async fn share_column_of(&self, job: &Job, output: Bytes) -> Result<PageShares> {
+        let (schedule, window) = job.slot().ok_or_else(|| Error::invalid(format!("{} is of no schedule", job.id)))?;
+        let (revision, is_provisional, name) =
+            (job.revision, job.is_provisional(), format!("{RESULTS_PREFIX}{schedule}"));
+        let result = Bundled { window, revision, member: 0, is_provisional, dropped_columns: Vec::new() };
+        let reading = Reading::new(QueryTable { definition: results_definition(&name, &[]), name, bytes: 0 }, None);
+        self.add_shares_if_countable(&reading, &result).await?;
+        let file = reading.file(&result, vec![Scratch::unlimited().keep(output)?], job.format);
+        let note = move || {
+            let mut shares = PageShares::default();
+            reading.files(vec![Fetched::File(file, result)], &mut |file| {
+                shares.of_rows.extend(file.row_notes.iter().map(|it| it.missing_share));
+                shares.overall = file.missing_share;
+                Ok(())
+            })?;
+            Ok(shares)
+        };
+        self.cpu.brief(note).await
+    }
+
+    async fn add_shares_if_countable(&self, reading: &Reading, result: &Bundled) -> Result<()> {
+        match self.add_shares_of(reading, vec![((result.window, result.revision), result.is_provisional)]).await {
+            // Its keys are too many to count, so its shares are unknown.
+            Err(error) if error.kind == ErrorKind::Invalid => Ok(()),
+            outcome => outcome,
+        }
     }
 
     async fn is_written_off(&self, job: &Job) -> Result<bool> {

@@ -83,7 +83,7 @@ impl Node {
         self.propose(Command::Note { what, by: self.stamp(who) }).await.map(drop)
     }
 
-    async fn change_setting(
+    pub(super) async fn change_setting(
         &self,
         who: &str,
         name: &str,

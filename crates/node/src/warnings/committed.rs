@@ -28,7 +28,8 @@ pub(super) fn newest(state: &State, name: &str) -> Option<(Window, u32)> {
 /// A result that takes long to judge is finished all the same, or revisions that come faster would starve the alert.
 pub(super) async fn follow(node: &Node, mut lead: Leadership, post: Post<'_>) {
     let (name, Some(terms), mut judged) = (&post.of.name, terms_of(&post.of.schedule), None) else { return };
-    let mut inquiry = Inquiry { node, all: post.all, terms: &terms, ledgers: Default::default() };
+    let mut inquiry =
+        Inquiry { node, all: post.all, terms: &terms, lead: Some(lead.clone()), histories: Default::default() };
     loop {
         let newest = lead.state(|state| newest(state, name));
         let Some((window, _)) = newest.filter(|_| newest != judged) else {

@@ -4,41 +4,55 @@
 //! | The answer rests on | That is known if |
 //! |---|---|
 //! | Readings of its own time | They are counted by key, and enough are there. Or else every source has delivered |
-//! | Earlier results | Each that the query may use has enough of the key's readings, or the query sifts them itself |
-//! | A table of forecasts | It has no hole at a time that the query may use |
+//! | Earlier results | Each that the query may use has enough of the key's readings, or the query sifts them itself. All have the columns that it reads |
+//! | A table of forecasts | No series that it has ever had has a hole at a time that the query may use |
 //! | Joins | The key comes out of each schedule, and reaches the alert's test |
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
-use xorcast_archive::{cells, header_of, place_of};
-use xorcast_catalog::{Coverage, RankedSchedule, schedule_behind};
-use xorcast_live::tally;
+use xorcast_archive::place_of;
+use xorcast_catalog::{Coverage, Leadership, RankedSchedule, schedule_behind};
 use xorcast_model::Window;
-use xorcast_model::engine::{Need, Query, Times};
-use xorcast_warn::{Census, Ledger, Look, Sight, Terms, Witness, keys_in};
+use xorcast_model::engine::{Need, Times};
+use xorcast_warn::{Look, Sight, Terms, Witness, keys_in};
 
 use super::counting;
 use super::ground::{Account, Ground, Input};
+use super::history::History;
 use crate::{Error, ErrorKind, Node, Result};
 
 /// Earlier results that count no readings are each examined like those of the alert's own time.
 const UNCOUNTED_WINDOWS_MAX: usize = 16;
 const MEMBERS_MAX: usize = 1_000;
-const FETCHES_AT_ONCE_MAX: usize = 16;
 
-/// What one alert remembers between its findings: by schedule, table that it looks back on, and that one's present columns.
-pub(super) type Ledgers = BTreeMap<(String, String, Columns), Arc<Mutex<Ledger>>>;
-
-type Columns = BTreeSet<Vec<u8>>;
-
+/// It lasts until any schedule changes.
 pub(super) struct Inquiry<'a> {
     pub node: &'a Node,
     pub all: &'a [RankedSchedule],
     pub terms: &'a Terms,
-    pub ledgers: Ledgers,
+    /// Unless it is an island's.
+    pub lead: Option<Leadership>,
+    /// By schedule, and table of results that it reads.
+    pub histories: BTreeMap<(String, String), History>,
+}
+
+/// One result on the stand.
+struct Hearing<'a> {
+    ground: &'a Ground,
+    account: &'a Account,
+    name: String,
+    witnesses: &'a mut Vec<Witness>,
+    /// The results behind it that must testify too.
+    behind: &'a mut VecDeque<Ground>,
+}
+
+/// The windows of one table that can reach an answer, each with its result if it has one.
+type Read<'a> = [(Window, Option<&'a Input>, Need)];
+
+impl Hearing<'_> {
+    fn lacks(&mut self, what: String) {
+        self.witnesses.push(Witness::Lacks(format!("{} {what}", self.name)));
+    }
 }
 
 impl Inquiry<'_> {
@@ -60,8 +74,10 @@ impl Inquiry<'_> {
                     return Ok(Sight::Blind(format!("{name} had no rows of {table} for its window")));
                 }
             }
-            match self.testify(&ground, &account, is_alert, &mut witnesses).await {
-                Ok(behind) => ahead.extend(behind),
+            let (witnesses, behind) = (&mut witnesses, &mut ahead);
+            let hearing = Hearing { ground: &ground, account: &account, name: name.clone(), witnesses, behind };
+            match self.testify(hearing, is_alert).await {
+                Ok(()) => {}
                 Err(error) if error.kind == ErrorKind::Invalid => {
                     return Ok(Sight::Blind(format!("{name} cannot be checked: {error}")));
                 }
@@ -71,90 +87,109 @@ impl Inquiry<'_> {
         Ok(Sight::Through(witnesses))
     }
 
-    /// Gives the results behind it that must testify too.
-    async fn testify(
-        &mut self,
-        ground: &Ground,
-        account: &Account,
-        is_alert: bool,
-        witnesses: &mut Vec<Witness>,
-    ) -> Result<Vec<Ground>> {
-        let (node, name, mut behind) = (self.node, ground.name(), Vec::new());
+    async fn testify(&mut self, mut hearing: Hearing<'_>, is_alert: bool) -> Result<()> {
+        let Hearing { account, .. } = hearing;
         // An alert without --when has no rows for the keys that do not fire.
         let has_rows = !is_alert || self.terms.when.is_some();
         let coverage = self.coverage_of(&account.schedule).filter(|_| has_rows);
         // One count cannot speak for the readings of two tables.
         if account.is_void || (account.may_lack_readings && (coverage.is_none() || account.tables_of_readings > 1)) {
-            witnesses.push(Witness::Lacks(format!("{name} may lack input, and cannot tell of which keys")));
+            hearing.lacks("may lack input, and cannot tell of which keys".into());
         }
         if coverage.is_none() {
-            let (csv, name) = match has_rows {
-                true => (ground.text(node, &[&self.terms.key]).await?, name.clone()),
-                false => (self.decided_keys(ground, account).await?, format!("the test of {name}")),
-            };
-            let key = self.terms.key.clone();
-            let keys = node.cpu.brief(move || keys_in(&csv, &key)).await.map_err(Error::invalid)?;
-            witnesses.extend(keys.map(|keys| Witness::Names(name, keys)));
+            self.hear_keys(&mut hearing, has_rows).await?;
         }
-
-        let (needs, hole) = self.needs(ground, account).await?;
-        witnesses.extend(hole.map(Witness::Lacks));
+        let needs = self.needs(&mut hearing).await?;
         for (table, inputs) in &account.results {
-            let is_own = |window: &Window| account.own_time.contains(window);
             let needs = needs.get(table).into_iter().flatten().copied().chain(std::iter::repeat(Need::Used));
-            let read = inputs.iter().zip(needs).filter(|((window, _), need)| is_own(window) || *need == Need::Used);
-            let (mut earlier, mut looks) = (Vec::new(), Vec::new());
-            for ((&window, input), _) in read {
-                match input {
-                    Some(input) if is_own(&window) => behind.push(input.ground.clone()),
-                    Some(input) => earlier.push(input),
-                    None => witnesses.push(Witness::Lacks(format!("{name} had no rows of {table} for {window}"))),
-                }
-                let look = |it: &Ground| Look {
-                    result: it.name(),
-                    window,
-                    may_change: it.may_change(),
-                    is_used: !is_own(&window),
+            let all = inputs.iter().zip(needs).map(|((&window, input), need)| (window, input.as_ref(), need));
+            let read = Vec::from_iter(all.filter(|it| account.own_time.contains(&it.0) || it.2 != Need::Unused));
+            self.hear_results(&mut hearing, table, &read).await?;
+            self.hear_columns(&mut hearing, table, &read).await?;
+        }
+        match coverage {
+            Some(coverage) => self.hear_counts(hearing, &coverage).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn hear_keys(&self, hearing: &mut Hearing<'_>, has_rows: bool) -> Result<()> {
+        let Hearing { ground, account, name, .. } = hearing;
+        let (csv, name) = match has_rows {
+            true => (ground.text(self.node, &[&self.terms.key]).await?, name.clone()),
+            false => (self.decided_keys(ground, account).await?, format!("the test of {name}")),
+        };
+        let key = self.terms.key.clone();
+        let keys = self.node.cpu.brief(move || keys_in(&csv, &key)).await.map_err(Error::invalid)?;
+        hearing.witnesses.extend(keys.map(|keys| Witness::Names(name, keys)));
+        Ok(())
+    }
+
+    async fn hear_counts(&self, hearing: Hearing<'_>, coverage: &Coverage) -> Result<()> {
+        let Hearing { ground, account, name, witnesses, .. } = hearing;
+        let shares = ground.shares(self.node, coverage).await?;
+        if self.terms.missing_max > 0.0 && account.is_provisional {
+            let before = ground.shares_before(self.node, coverage).await;
+            witnesses.push(Witness::of_late_readings(&name, &shares, &before));
+        }
+        witnesses.push(Witness::Counts(name, shares));
+        Ok(())
+    }
+
+    async fn hear_results(&mut self, hearing: &mut Hearing<'_>, table: &str, read: &Read<'_>) -> Result<()> {
+        let (node, account, mut earlier, mut looks) = (self.node, hearing.account, Vec::new(), Vec::new());
+        for &(window, input, need) in read {
+            let is_own = account.own_time.contains(&window);
+            match input {
+                _ if !is_own && need == Need::Sifted => continue,
+                Some(input) if is_own => hearing.behind.push_back(input.ground.clone()),
+                Some(input) => earlier.push(input),
+                None => hearing.lacks(format!("had no rows of {table} for {window}")),
+            }
+            let look = |it: &Ground| Look { result: it.name(), window, may_change: it.may_change(), is_used: !is_own };
+            looks.extend(input.map(|it| (look(&it.ground), &it.ground)));
+        }
+        let source = self.all.iter().find(|it| Some(&*it.name) == schedule_behind(table));
+        let source = source.ok_or_else(|| Error::invalid(format!("the schedule of {table} is gone")))?;
+        let is_provisional = earlier.iter().any(|it| it.is_provisional);
+        match counting(&source.schedule, &self.terms.key) {
+            _ if earlier.is_empty() => {}
+            Some(_) if is_provisional && node.tables_of_readings(source) > 1 => {
+                hearing.lacks(format!("looks back on {table}, which may lack input, and cannot tell of which keys"));
+            }
+            Some(coverage) => {
+                let (from, missing_max) = (account.accepted_from.get(table).copied(), self.terms.missing_max);
+                let short = self.history(account, table).shortfalls(node, coverage, looks, from, missing_max).await?;
+                let says = |(key, (result, share)): (_, (_, f64))| {
+                    let (name, percent) = (&hearing.name, share * 100.0);
+                    (key, format!("{name} looks back on {result}, which lacks {percent:.2}% of its readings"))
                 };
-                looks.extend(input.iter().map(|it| (look(&it.ground), &it.ground)));
+                hearing.witnesses.push(Witness::Doubts(short.into_iter().map(says).collect()));
             }
-            let source = self.all.iter().find(|it| Some(&*it.name) == schedule_behind(table));
-            let source = source.ok_or_else(|| Error::invalid(format!("the schedule of {table} is gone")))?;
-            let lacks = |what: &str| Witness::Lacks(format!("{name} looks back on {table}, {what}"));
-            let is_provisional = earlier.iter().any(|it| it.is_provisional);
-            match counting(&source.schedule, &self.terms.key) {
-                _ if earlier.is_empty() => {}
-                Some(_) if is_provisional && node.tables_of_readings(source) > 1 => {
-                    witnesses.push(lacks("which may lack input, and cannot tell of which keys"));
-                }
-                Some(coverage) => {
-                    let short = self.shortfalls(account, table, coverage, looks).await?;
-                    let says = |(key, (result, share)): (_, (_, f64))| {
-                        (
-                            key,
-                            format!("{name} looks back on {result}, which lacks {:.2}% of its readings", share * 100.0),
-                        )
-                    };
-                    witnesses.push(Witness::Doubts(short.into_iter().map(says).collect()));
-                }
-                None if earlier.len() <= UNCOUNTED_WINDOWS_MAX && earlier.iter().all(|it| it.ground.has_account()) => {
-                    behind.extend(earlier.iter().map(|it| it.ground.clone()));
-                }
-                None if is_provisional || self.has_key(earlier[0]).await? => {
-                    witnesses.push(lacks(&format!("which needs --key {} --count COLUMN", self.terms.key)));
-                }
-                None => {}
+            None if earlier.len() <= UNCOUNTED_WINDOWS_MAX && earlier.iter().all(|it| it.ground.has_account()) => {
+                hearing.behind.extend(earlier.iter().map(|it| it.ground.clone()));
             }
+            None if is_provisional || self.has_key(earlier[0]).await? => {
+                hearing.lacks(format!("looks back on {table}, which needs --key {} --count COLUMN", self.terms.key));
+            }
+            None => {}
         }
-        if let Some(coverage) = coverage {
-            let shares = ground.shares(node, &coverage).await?;
-            if self.terms.missing_max > 0.0 && account.is_provisional {
-                let before = ground.shares_before(node, &coverage).await;
-                witnesses.push(Witness::of_late_readings(&name, &shares, &before));
-            }
-            witnesses.push(Witness::Counts(name, shares));
-        }
-        Ok(behind)
+        Ok(())
+    }
+
+    /// A result of earlier SQL has its counts and its shares, and is NULL in a column that was added since.
+    async fn hear_columns(&mut self, hearing: &mut Hearing<'_>, name: &str, read: &Read<'_>) -> Result<()> {
+        let (node, query) = (self.node, &hearing.account.input()?.query);
+        let Some(table) = query.tables.iter().find(|it| it.name == name) else { return Ok(()) };
+        let columns = node.plan(query.clone()).await?.columns_read(name).unwrap_or_default();
+        let results = Vec::from_iter(read.iter().filter_map(|it| Some(&it.1?.ground)));
+        let lacking = self.history(hearing.account, name).lacking_column(node, table, columns, &results).await?;
+        lacking.inspect(|(result, column)| hearing.lacks(format!("reads {result}, which has no column {column:?}")));
+        Ok(())
+    }
+
+    fn history(&mut self, account: &Account, table: &str) -> &mut History {
+        self.histories.entry((account.schedule.clone(), table.to_owned())).or_default()
     }
 
     fn coverage_of(&self, schedule: &str) -> Option<Coverage> {
@@ -171,90 +206,38 @@ impl Inquiry<'_> {
         ground.run(self.node, account.input()?, plan).await
     }
 
-    /// For each window of each table of results. And the first hole in its forecasts, or in the shares that it reads.
-    async fn needs(&self, ground: &Ground, account: &Account) -> Result<(BTreeMap<String, Vec<Need>>, Option<String>)> {
+    /// For each window of each table of results. It hears of holes in the forecasts, and in the shares that it reads.
+    async fn needs(&self, hearing: &mut Hearing<'_>) -> Result<BTreeMap<String, Vec<Need>>> {
+        let Hearing { ground, account, .. } = *hearing;
         let mut windows = account.results.values().flat_map(BTreeMap::keys);
         if account.forecasts.is_empty() && windows.all(|it| account.own_time.contains(it)) {
-            return Ok(Default::default());
+            return Ok(BTreeMap::new());
         }
         let (query, mut censuses) = (&account.input()?.query, BTreeMap::new());
-        for (table, calendar) in account.forecasts.clone() {
-            let name = table.clone();
-            let Some(sql) = self.node.examine_query(query, move |it, query| it.census_sql(query, &name)).await? else {
-                continue;
-            };
-            let (plan, earlier) = (self.node.plan(Query { sql, ..query.clone() }).await?, calendar.just_before());
-            let csv = ground.run_with_more(self.node, account.input()?, plan, &table, earlier).await?;
-            let census = self.node.cpu.brief(move || Census::read(&csv, &calendar)).await;
-            censuses
-                .insert(table.clone(), census.map_err(|reason| Error::invalid(format!("table {table:?}: {reason}")))?);
+        for table in account.forecasts.keys() {
+            let Some((census, doubt)) = self.census(ground, account, table).await? else { continue };
+            hearing.witnesses.extend(doubt.map(Witness::Lacks));
+            censuses.insert(table.clone(), census);
         }
         let starts = |inputs: &BTreeMap<Window, _>| inputs.keys().map(|it| it.start_unix_s).collect();
         let mut times = Times::from_iter(account.results.iter().map(|(table, it)| (table.clone(), starts(it))));
         times.extend(censuses.iter().map(|(table, it)| (table.clone(), it.times())));
-        // A box's copy of the history has no shares, so a test of them would drop all of it.
-        let has_copies =
-            account.results.values().flat_map(BTreeMap::values).flatten().any(|it| !it.ground.has_account());
-        let asked = times.clone();
-        if has_copies && !self.node.examine_query(query, move |it, query| it.does_without_shares(query, &asked)).await?
-        {
-            let reason = format!("{} reads missing_share, which is NULL in a live result's history", ground.name());
-            return Ok((BTreeMap::new(), Some(reason)));
-        }
         let asked = times.clone();
         let needs = self.node.examine_query(query, move |it, query| it.needs(query, &asked)).await?;
-        let hole = censuses.iter().find_map(|(table, census)| {
-            let is_hole = |&(&time, &need): &(&i64, &Need)| need != Need::Unused && census.lacks(time);
-            let time = Window { start_unix_s: *times[table].iter().zip(&needs[table]).find(is_hole)?.0 };
-            Some(format!("{} lacks values of table {table:?} for {time}", ground.name()))
-        });
-        Ok((needs, hole))
+        for (table, census) in &censuses {
+            let mut used = times[table].iter().zip(&needs[table]).filter(|it| *it.1 != Need::Unused);
+            if let Some((start_unix_s, series)) = used.find_map(|(&time, _)| Some((time, census.lacking(time)?))) {
+                let of = if series.is_empty() { String::new() } else { format!(", of series {}", series.join(", ")) };
+                hearing.lacks(format!("lacks values of table {table:?} for {}{of}", Window { start_unix_s }));
+            }
+        }
+        // The share of a live result may be NULL where its job's is not, and a test of it would drop the row.
+        let has_copies =
+            account.results.values().flat_map(BTreeMap::values).flatten().any(|it| !it.ground.has_account());
+        if has_copies && !self.node.examine_query(query, move |it, query| it.does_without_shares(query, &times)).await?
+        {
+            hearing.lacks("reads missing_share, which a live result can only estimate".into());
+        }
+        Ok(needs)
     }
-
-    async fn shortfalls(
-        &mut self,
-        account: &Account,
-        table: &str,
-        coverage: &Coverage,
-        looks: Vec<(Look, &Ground)>,
-    ) -> Result<BTreeMap<String, (String, f64)>> {
-        let (node, (looks, grounds)): (_, (Vec<_>, Vec<_>)) = (self.node, looks.into_iter().unzip());
-        let columns = match looks.iter().position(|it| !it.is_used) {
-            Some(own) => columns_of(&grounds[own].text(node, &[&coverage.key]).await?),
-            None => Columns::new(),
-        };
-        let ledger =
-            self.ledgers.entry((account.schedule.clone(), table.to_owned(), columns.clone())).or_default().clone();
-        let (own, looks) = (ledger.clone(), Arc::new(looks));
-        let wanted = looks.clone();
-        let lacking = node.cpu.brief(move || own.lock().turn_to(&wanted)).await;
-        let enter = |place: usize| enter(node, grounds[place], coverage.clone(), columns.clone(), ledger.clone());
-        let entries = stream::iter(Vec::from_iter(lacking.into_iter().map(enter)));
-        entries.buffer_unordered(FETCHES_AT_ONCE_MAX).try_collect::<()>().await?;
-        let (from, missing_max) = (account.accepted_from.get(table).copied(), self.terms.missing_max);
-        Ok(node.cpu.brief(move || ledger.lock().shortfalls(&looks, from, missing_max)).await)
-    }
-}
-
-fn columns_of(csv: &[u8]) -> Columns {
-    cells(header_of(csv).trim_ascii_end()).map(<[u8]>::to_vec).collect()
-}
-
-async fn enter(
-    node: &Node,
-    ground: &Ground,
-    coverage: Coverage,
-    present: Columns,
-    ledger: Arc<Mutex<Ledger>>,
-) -> Result<()> {
-    let columns = Vec::from_iter([&coverage.key, &coverage.count].into_iter().chain(&coverage.expected));
-    let (csv, name) = (ground.text(node, &columns).await?, ground.name());
-    let enter = move || {
-        // A column that earlier SQL lacks is NULL to the query, so its keys count as missing.
-        let counts = tally(&csv, &coverage).ok().filter(|_| present.is_subset(&columns_of(&csv))).unwrap_or_default();
-        let due = coverage.of_expected().and_then(|it| tally(&csv, &it).ok());
-        let rows = counts.iter().map(|(key, count)| (key, count, due.as_ref().and_then(|it| it.get(key))));
-        ledger.lock().enter(name, rows)
-    };
-    node.cpu.brief(enter).await.map_err(|reason| Error::invalid(format!("its history is too large: {reason}")))
 }

@@ -4,14 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::TryStreamExt;
+use futures::future::OptionFuture;
 use xorcast_catalog::{
     Baselines, COUNTED_BYTES_MAX, Coverage, Job, Leadership, PinnedInput, RankedSchedule, State, schedule_behind,
     scheduled_id, window_after,
 };
 use xorcast_live::{Page, PageId};
 use xorcast_model::engine::{self, Examiner, KeyOrigin, OutputFormat, Plan, Query, RESULTS_PREFIX};
-use xorcast_model::{Blob, Window};
+use xorcast_model::{Blob, Digest, Window, cbor};
 use xorcast_warn::{Calendar, Shares, keys_in};
 
 use crate::live::{Made, Recipe, Rows};
@@ -65,7 +67,7 @@ impl Ground {
             Self::Committed(_, schedule, window, revision) => scheduled_id(schedule, *window, *revision),
             Self::Live(made) => format!("{}@{} ({})", made.schedule, made.figures.label.window, made.figures.label.id),
             Self::Kept(schedule, id) if id.edition == 0 => format!("{schedule}@{} (live)", id.window),
-            Self::Kept(schedule, id) => scheduled_id(schedule, id.window, id.edition as u32),
+            Self::Kept(schedule, id) => scheduled_id(schedule, id.window, id.revision()),
         }
     }
 
@@ -101,32 +103,48 @@ impl Ground {
         job.ok_or_else(|| Error::invalid(format!("{name} has gone")))
     }
 
-    /// The output as CSV. Of Parquet it gives only these columns, or nothing if it lacks one.
-    pub async fn text(&self, node: &Node, columns: &[&String]) -> Result<Vec<u8>> {
+    /// Results of one shape have the same columns.
+    pub async fn shape(&self) -> Result<Digest> {
+        let Self::Committed(..) = self else { return Ok(Digest::of(self.name().as_bytes())) };
+        let Job { sql, pin, .. } = self.job().await?;
+        // A `*` has the columns of what it reads.
+        let (tables, results) = (pin.reads.values().map(|it| it.table), pin.results.values().map(|it| &it.columns));
+        Ok(Digest::of(&cbor::encode(&(sql, Vec::from_iter(tables), Vec::from_iter(results), pin.versions))))
+    }
+
+    pub async fn output(&self, node: &Node) -> Result<(OutputFormat, Bytes)> {
         let page = match self {
-            Self::Live(made) => return Ok(made.sheet.csv.to_vec()),
+            Self::Live(made) => return Ok((OutputFormat::Csv, made.sheet.csv.clone())),
             Self::Kept(_, id) => node.live.read_page(*id).await,
             Self::Committed(_, schedule, window, revision) => {
-                let id = PageId::new(&format!("{RESULTS_PREFIX}{schedule}"), *window, (*revision).into());
-                let is_listed = node.live.briefing().history.contains_key(&format!("{RESULTS_PREFIX}{schedule}"));
-                match if is_listed { node.live.read_page(id).await } else { None } {
-                    None => Some(node.page_of_output(&self.job().await?).await?),
+                let (table, briefing) = (format!("{RESULTS_PREFIX}{schedule}"), node.live.briefing());
+                let listed = briefing.history.get(&table).and_then(|it| it.listed.get(window));
+                let id =
+                    listed.map(|it| PageId::new(&table, *window, it.edition)).filter(|it| it.revision() == *revision);
+                match OptionFuture::from(id.map(|id| node.live.read_page(id))).await.flatten() {
+                    None => return node.whole_output(&self.job().await?).await,
                     kept => kept,
                 }
             }
         };
-        let (engine, columns) = (node.engine.clone(), Vec::from_iter(columns.iter().map(|&it| it.clone())));
         match page {
-            Some(Page::Output(OutputFormat::Csv, text)) => Ok(text.into()),
-            Some(Page::Output(_, parquet)) => {
-                let names = move || {
-                    let columns = Vec::from_iter(columns.iter().map(String::as_str));
-                    engine.columns_as_csv(parquet, &columns, COUNTED_BYTES_MAX as usize)
-                };
-                Ok(node.cpu.brief(names).await?.unwrap_or_default())
-            }
+            Some(Page::Output(format, output, _)) => Ok((format, output)),
             _ => Err(Error::unavailable("its history has just changed")),
         }
+    }
+
+    /// The output as CSV. Of Parquet it gives only these columns, or nothing if it lacks one.
+    pub async fn text(&self, node: &Node, columns: &[&String]) -> Result<Vec<u8>> {
+        let (format, output) = self.output(node).await?;
+        if format == OutputFormat::Csv {
+            return Ok(output.into());
+        }
+        let (engine, columns) = (node.engine.clone(), Vec::from_iter(columns.iter().map(|&it| it.clone())));
+        let names = move || {
+            let columns = Vec::from_iter(columns.iter().map(String::as_str));
+            engine.columns_as_csv(output, &columns, COUNTED_BYTES_MAX as usize)
+        };
+        Ok(node.cpu.brief(names).await?.unwrap_or_default())
     }
 
     pub async fn shares(&self, node: &Node, coverage: &Coverage) -> Result<Shares> {
@@ -365,9 +383,16 @@ impl Node {
         query: &Query,
         look: impl FnOnce(&dyn Examiner, &Query) -> engine::Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (engine, query) = (self.engine.clone(), query.clone());
-        let look = move || Ok(look(engine.examiner().ok_or_else(|| Error::invalid("it has no SQL"))?, &query)?);
-        self.cpu.planning(look).await
+        let query = query.clone();
+        self.with_examiner(move |it| look(it, &query)).await
+    }
+
+    pub(super) async fn with_examiner<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&dyn Examiner) -> engine::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let engine = self.engine.clone();
+        self.cpu.planning(move || Ok(look(engine.examiner().ok_or_else(|| Error::invalid("it has no SQL"))?)?)).await
     }
 
     /// A key that should have a row and has none lacks all.
@@ -380,11 +405,11 @@ impl Node {
         Ok(shares.map(|(share, key)| (key, share)).collect())
     }
 
-    async fn page_of_output(&self, job: &Job) -> Result<Page> {
+    async fn whole_output(&self, job: &Job) -> Result<(OutputFormat, Bytes)> {
         let file = self.output_of(job, 0)?;
         if file.bytes > COUNTED_BYTES_MAX {
             return Err(Error::invalid(format!("the output of {} has over {} MiB", job.id, COUNTED_BYTES_MAX >> 20)));
         }
-        Ok(Page::Output(file.format, file.pieces.try_collect::<Vec<_>>().await?.concat().into()))
+        Ok((file.format, file.pieces.try_collect::<Vec<_>>().await?.concat().into()))
     }
 }

@@ -19,7 +19,7 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) async fn follow(node: &Node, post: Post<'_>) {
     let (schedule, Some(terms), mut judged) = (&post.of.schedule, terms_of(&post.of.schedule), None) else { return };
-    let mut inquiry = Inquiry { node, all: post.all, terms: &terms, ledgers: Default::default() };
+    let mut inquiry = Inquiry { node, all: post.all, terms: &terms, lead: None, histories: Default::default() };
     loop {
         sleep(LOOK_INTERVAL).await;
         let window = Moment::new(node.best_unix_ms() - i64::from(schedule.grace_ms), schedule.window_s).closed;

@@ -6,6 +6,7 @@
 //! | `watch` | The loop of the leader, or of an island's first box |
 //! | `committed`, `live` | Where each of the two gets its findings |
 //! | `ground`, `evidence` | What a result was made from, and for which keys all that is known |
+//! | `history`, `forecasts` | What earlier results, and tables of forecasts, may lack |
 //! | `courier` | Which box visits a receiver |
 //! | `changes`, `report` | The API |
 
@@ -13,7 +14,9 @@ mod changes;
 mod committed;
 mod courier;
 mod evidence;
+mod forecasts;
 mod ground;
+mod history;
 mod live;
 mod options;
 mod report;

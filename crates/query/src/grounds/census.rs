@@ -33,7 +33,8 @@ pub fn sql(plan: &LogicalPlan, tables: &[&Table], name: &str) -> Option<String> 
     let series = (0..fields.len()).filter(names_series).map(|place| quoted(fields[place].name()));
     let has_values = read.iter().map(|&place| format!(" AND {} IS NOT NULL", quoted(fields[place].name()))).join("");
     let alike = [quoted(fields[table.time_column()?].name())].into_iter().chain(series.clone()).join(", ");
-    let place = table.key().is_none().then(|| format!("row_number() OVER (PARTITION BY {alike} ORDER BY {alike})"));
+    let place =
+        table.key().is_none().then(|| format!("row_number() OVER (PARTITION BY {alike} ORDER BY {alike}) AS \"#\""));
     let columns = [time].into_iter().chain(series).chain(place).join(", ");
     Some(format!("SELECT DISTINCT {columns} FROM {} WHERE true{has_values}", quoted(name)))
 }

@@ -18,10 +18,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use itertools::Itertools;
 use xorcast_model::Window;
-use xorcast_model::engine::{EngineError, Examiner, Need, Plan, Query, Result, Source, Times};
+use xorcast_model::engine::{
+    EngineError, Examiner, Need, OutputFormat, Plan, Query, QueryTable, Result, Source, Times,
+};
 use xorcast_table::Table;
 
 use crate::error::{invalid, without_panic};
@@ -36,6 +39,16 @@ impl Examiner for SqlEngine {
 
     fn does_without_shares(&self, query: &Query, times: &Times) -> Result<bool> {
         examine(query, |plan, tables| needs::does_without_shares(plan, tables, times))
+    }
+
+    fn lacking_column(
+        &self,
+        table: &QueryTable,
+        columns: &[usize],
+        format: OutputFormat,
+        output: Bytes,
+    ) -> Result<Option<String>> {
+        xorcast_table::lacking_column(&Table::parse(&table.definition)?, columns, format, output)
     }
 
     fn plan_decided_keys(&self, query: &Query, key: &str) -> Result<Arc<dyn Plan>> {

@@ -17,7 +17,7 @@ pub use self::as_csv::columns_as_csv;
 pub use self::csv::{csv_header, write_csv_rows};
 pub use self::parquet::ParquetWriter;
 pub use self::read_back::{
-    has_lone_empty_cell, read_result, result_columns, result_places, result_schema, share_column,
+    has_lone_empty_cell, lacking_column, read_result, result_columns, result_places, result_schema, share_column,
 };
 
 /// One type for all the ways in which Arrow can lay out the same values.

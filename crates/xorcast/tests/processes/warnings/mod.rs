@@ -82,6 +82,13 @@ impl Room {
         self.site.ok(&format!("ingest --cluster c --node n000 --table {table} lookup.csv"));
     }
 
+    fn restart_leader(&self) {
+        let leader = self.site.ok_json("status --cluster c --json")["leader"].as_str().unwrap().to_owned();
+        ["kill", "restart"]
+            .into_iter()
+            .for_each(|it| _ = self.site.ok(&format!("cluster fault --cluster c {it} {leader}")));
+    }
+
     /// Once this window is judged, just these keys fire, and each for a reason that has these words if it is unknown.
     #[track_caller]
     fn expect(&self, index: i64, wanted: &[(&str, &str)]) {
@@ -159,22 +166,95 @@ fn a_hole_in_the_weather_clears_nothing() {
     room.expect(6, &[]);
 }
 
-#[test]
-fn a_station_that_is_missing_from_pooled_weather_clears_nothing() {
-    let room = Room::new(&["weather (ts TIMESTAMP, station VARCHAR, temp BIGINT, PRIMARY KEY (station, ts))"]);
-    // From half a day ahead, a station is hot for one window and then falls silent.
-    let mild = String::from_iter((48..55).map(|index| format!("{},mild,0\n", room.time(index))));
-    room.site.write("w.csv", &format!("ts,station,temp\n{},hot,20\n{mild}", room.time(48)));
-    room.site.ok("load --cluster c --table weather w.csv");
+const STATIONS: &str = "weather (ts TIMESTAMP, station VARCHAR, temp BIGINT, PRIMARY KEY (station, ts))";
+
+/// Its forecast pools the weather of half a day ahead. One station is mild, and the other has one hot window.
+fn room_with_stations(table: &str, hot_index: i64) -> Room {
+    let room = Room::new(&[table]);
+    let mild = String::from_iter((48..55).chain([-150]).map(|index| format!("{},mild,0\n", room.time(index))));
+    room.site.write("mild.csv", &format!("ts,station,temp\n{mild}"));
+    room.site.write("hot.csv", &format!("ts,station,temp\n{},hot,20\n", room.time(hot_index)));
+    room.site.ok("load --cluster c --table weather mild.csv hot.csv");
     room.set("load", LOAD, COUNTED);
     let forecast = "SELECT feeder, max(kw + temp) AS kw FROM results.load, weather
         WHERE ts = window_start() + INTERVAL '12 hours' GROUP BY 1";
     room.set("forecast", forecast, "--lookback 0 --lookahead 43200 --forecasts");
     room.alert("SELECT feeder, kw FROM results.forecast WHERE kw > 10", "");
-    room.load(0, [FINE; 2]);
+    room
+}
+
+#[test]
+fn a_station_that_is_missing_from_pooled_weather_clears_nothing() {
+    for table in [STATIONS, "weather (ts TIMESTAMP, station VARCHAR, temp BIGINT)"] {
+        let room = room_with_stations(table, 48);
+        room.load(0, [FINE; 2]);
+        room.expect(0, BOTH);
+        room.load(1, [FINE; 2]);
+        room.expect(1, &[("a", "lacks values"), ("b", "lacks values")]);
+    }
+}
+
+#[test]
+fn a_silent_station_is_missed_however_old_its_rows_are_until_an_operator_gives_it_up() {
+    let room = room_with_stations(STATIONS, -150);
+    let expect_held = |index, station| {
+        room.load(index, [FINE; 2]);
+        room.expect(index, &[("a", station), ("b", station)]);
+    };
+    room.load(0, [OVER; 2]);
     room.expect(0, BOTH);
-    room.load(1, [FINE; 2]);
-    room.expect(1, &[("a", "lacks values"), ("b", "lacks values")]);
+    expect_held(1, "series hot");
+
+    // Only the log can still know of it.
+    let window = room.window(-150);
+    room.site
+        .ok(&format!("table withdraw --cluster c --table weather --source @load --window {window} --file hot.csv"));
+    room.restart_leader();
+    expect_held(2, "series hot");
+
+    room.site.write("late.csv", &format!("ts,station,temp\n{},backdated,20\n", room.time(-300)));
+    room.site.ok("load --cluster c --table weather late.csv");
+    expect_held(3, "series backdated");
+
+    room.site.ok(&format!("schedule accept-counts --cluster c --name forecast --from {}", room.window(3)));
+    room.load(4, [FINE; 2]);
+    room.expect(4, &[]);
+}
+
+fn assert_that_a_new_column_holds(format: &str, filter: &str) {
+    let (room, options) = (Room::new(&[]), format!("{COUNTED} --format {format}"));
+    let forecast = |column: &str| {
+        let sql = format!("SELECT feeder, max({column}) AS kw FROM results.load {filter} GROUP BY 1");
+        room.set("forecast", &sql, "--lookback 1800");
+    };
+    room.set("load", LOAD, &options);
+    forecast("kw");
+    room.alert("SELECT feeder, kw FROM results.forecast WHERE kw > 10", "");
+    room.load(0, [OVER; 2]);
+    room.expect(0, BOTH);
+    room.set("load", &LOAD.replace(" FROM", ", sum(abs(kw)) AS gross FROM"), &options);
+    forecast("gross");
+    for index in [1, 2] {
+        room.load(index, [FINE; 2]);
+        room.expect(index, &[("a", "no column \"gross\""), ("b", "no column \"gross\"")]);
+    }
+    room.load(3, [FINE; 2]);
+    room.expect(3, &[]);
+}
+
+#[test]
+fn history_in_csv_that_lacks_a_new_column_clears_nothing() {
+    assert_that_a_new_column_holds("csv", "");
+}
+
+#[test]
+fn history_in_parquet_that_lacks_a_new_column_clears_nothing() {
+    assert_that_a_new_column_holds("parquet", "");
+}
+
+#[test]
+fn sifted_history_that_lacks_a_new_column_clears_nothing() {
+    assert_that_a_new_column_holds("csv", "WHERE coalesce(missing_share, 0) < 0.1");
 }
 
 #[test]

@@ -116,10 +116,7 @@ fn run(seed: u64) {
             model.check(&room);
         }
         if index == WINDOWS / 2 {
-            let leader = site.ok_json("status --cluster c --json")["leader"].as_str().unwrap().to_owned();
-            ["kill", "restart"]
-                .into_iter()
-                .for_each(|it| _ = site.ok(&format!("cluster fault --cluster c {it} {leader}")));
+            room.restart_leader();
             model.check(&room);
         }
     }
