@@ -115,7 +115,7 @@ impl Node {
         let plan = self.examine_query(&query, move |it, query| it.plan_decided_keys(query, &key).map(drop)).await;
         plan.map_err(|error| {
             Error::invalid(format!(
-                "the alert needs --when: {error}. Give a row for every key, with a LEFT JOIN and a column such as \
+                "the alert needs --when COLUMN: {error}. Give a row for every key, with a LEFT JOIN and a column such as \
                  `CASE WHEN bool_or(kw > rating) THEN true WHEN count(kw > rating) = count(*) THEN false END AS is_over`"
             ))
         })

@@ -6,6 +6,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, plan_datafusion_err, plan_err};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, LogicalPlanBuilder, Operator};
+use itertools::Itertools;
 use xorcast_table::Table;
 
 use super::marks::{Marked, Marks};
@@ -21,6 +22,7 @@ pub fn keys(plan: LogicalPlan, header: &mut Vec<String>, tables: &[&Table], key:
     };
     let measures = Marks { tables, is_source: &is_measure, is_generous: true };
     check_joins(&plan, &measures, key)?;
+    check_tests(&plan, &measures)?;
     let (key_type, mut undecided) = (plan.schema().field(place).data_type().clone(), Vec::new());
     let relaxed = plan.transform_up_with_subqueries(|node| {
         let read = measures.of_inputs(&node);
@@ -39,8 +41,7 @@ pub fn keys(plan: LogicalPlan, header: &mut Vec<String>, tables: &[&Table], key:
             undecided.push(distinct(rows, own_key)?);
         }
         Ok(Transformed::yes(match (with(Expr::is_not_null), node) {
-            // The worst ten are judged among all.
-            (_, LogicalPlan::Limit(limit)) if read.iter().any(|it| it.1) => limit.input.as_ref().clone(),
+            (_, node) if picks_the_worst(&node, &measures) => node.inputs()[0].clone(),
             (relaxed, node) => relaxed.unwrap_or(node),
         }))
     })?;
@@ -97,6 +98,58 @@ fn check_joins(plan: &LogicalPlan, measures: &Marks, key: &str) -> Result<()> {
         Ok(TreeNodeRecursion::Continue)
     });
     walk.map(drop)
+}
+
+/// A key that fails one of these would look as if it had never reached the test, and its warning would stay for ever.
+fn check_tests(plan: &LogicalPlan, measures: &Marks) -> Result<()> {
+    if !has_judgement(plan, measures) {
+        return plan_err!("it compares no readings, but by an = of two columns, EXISTS or IN, which pass for joins");
+    }
+    let negates_judgement = |part: &Expr| {
+        let negated = match part {
+            Expr::Not(it) => Some(&**it),
+            Expr::Exists(it) => it.negated.then_some(part),
+            Expr::InSubquery(it) => it.negated.then_some(part),
+            _ => None,
+        };
+        let has_judging_subquery = |it: &Expr| match it {
+            Expr::Exists(it) => Ok(has_judgement(&it.subquery.subquery, measures)),
+            Expr::InSubquery(it) => Ok(has_judgement(&it.subquery.subquery, measures)),
+            _ => Ok(false),
+        };
+        negated.map_or(Ok(false), |it| it.exists(has_judging_subquery))
+    };
+    let walk = plan.apply_with_subqueries(|node| {
+        let read = measures.of_inputs(node);
+        for test in tests_in(node).iter().flat_map(split_conjunction).filter(|it| !judges(it, measures, &read)) {
+            let is_of_one_row = !test.contains_outer() && test.column_refs().iter().map(|it| &it.relation).all_equal();
+            let is_equality = matches!((node, test), (LogicalPlan::Filter(_), Expr::BinaryExpr(_)));
+            if is_equality && is_of_one_row && measures.has_mark(test, &read) {
+                return plan_err!("its test {test} passes for a join");
+            } else if test.exists(negates_judgement)? {
+                return plan_err!("it compares readings inside NOT EXISTS or NOT IN, which pass for joins");
+            }
+        }
+        Ok(TreeNodeRecursion::Continue)
+    });
+    walk.map(drop)
+}
+
+fn has_judgement(plan: &LogicalPlan, measures: &Marks) -> bool {
+    let walk = plan.apply_with_subqueries(|node| {
+        let read = measures.of_inputs(node);
+        let is_found =
+            picks_the_worst(node, measures) || tests_in(node).iter().flat_map(split_conjunction).any(|it| judges(it, measures, &read));
+        Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    });
+    walk.is_ok_and(|it| it == TreeNodeRecursion::Stop)
+}
+
+/// The worst ten are judged among all. What they are sorted by need not be in the output.
+fn picks_the_worst(node: &LogicalPlan, measures: &Marks) -> bool {
+    let LogicalPlan::Limit(limit) = node else { return false };
+    let sorted = if let LogicalPlan::Projection(_) = *limit.input { &limit.input } else { node };
+    measures.of_inputs(sorted).iter().any(|it| it.1)
 }
 
 /// A test that joins does not judge.

@@ -92,6 +92,35 @@ fn a_query_does_without_shares_only_if_it_keeps_a_row_that_has_none() {
 }
 
 #[test]
+fn an_alert_is_refused_if_a_key_that_passes_its_test_could_never_be_cleared() {
+    let rated = "SELECT 1 FROM topo t WHERE t.feeder = l.feeder";
+    for (rest, is_taken) in [
+        ("WHERE kw > 10", true),
+        ("WHERE kw = 0", true),
+        ("ORDER BY kw DESC LIMIT 3", true),
+        (&format!("WHERE EXISTS ({rated} AND l.kw > t.h)"), true),
+        (&format!("WHERE kw > 10 AND NOT EXISTS ({rated})"), true),
+        (", weather w WHERE w.station = l.feeder AND w.ts = l.window_start AND kw > temp", true),
+        ("", false),
+        ("WHERE kw = missing_share", false),
+        ("WHERE kw > 0 AND kw = missing_share", false),
+        ("GROUP BY 1 HAVING min(kw) = max(kw) AND count(*) > 3", false),
+        (&format!("WHERE NOT EXISTS ({rated})"), false),
+        (&format!("WHERE NOT EXISTS ({rated} AND l.kw <= t.h)"), false),
+        ("WHERE kw > 0 AND feeder NOT IN (SELECT station FROM weather WHERE temp < 5)", false),
+    ] {
+        let query = query(&format!("SELECT l.feeder FROM results.load l {rest}"));
+        let refusal =
+            crate::engine().examiner().unwrap().plan_decided_keys(&query, "feeder").err().map(|it| it.to_string());
+        assert_eq!(
+            refusal.as_ref().map(|it| it.contains("for a join") || it.contains("for joins")),
+            (!is_taken).then_some(true),
+            "{rest}: {refusal:?}"
+        );
+    }
+}
+
+#[test]
 fn meters_move_only_at_a_lookups_dates_if_those_are_only_compared() {
     let own = Window { start_unix_s: 0 }..Window { start_unix_s: 900 };
     for (rest, is_plain) in [
