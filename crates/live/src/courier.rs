@@ -128,13 +128,14 @@ impl Live {
         }
     }
 
-    /// Only scribes have one.
+    /// Only scribes have one. A segment that is set apart asks the leader too, or it would never hear of a new alert.
     fn box_above(&self, trusts_parent: bool) -> Option<NodeId> {
-        let coordinator = Some(self.coordinator()).filter(|&it| it != self.link.id() && self.is_scribe())?;
+        let leader = *self.catalog.leader().borrow();
+        let top = Some(leader.unwrap_or_else(|| self.first_box())).filter(|&it| it != self.link.id() && self.is_scribe())?;
         let mut scribes = Vec::from_iter(self.scribes());
-        scribes.sort_by_key(|&(segment, _)| Some(segment) != self.link.grid().segment_of(coordinator));
+        scribes.sort_by_key(|&(segment, _)| Some(segment) != self.link.grid().segment_of(top));
         let place = scribes.iter().position(|&(_, it)| it == self.link.id()).filter(|&it| it > 0 && trusts_parent);
-        Some(place.map_or(coordinator, |place| scribes[(place - 1) / BRANCHES].1))
+        Some(place.map_or(top, |place| scribes[(place - 1) / BRANCHES].1))
     }
 
     async fn fetch_from(&self, node: NodeId) {
@@ -149,6 +150,7 @@ impl Live {
             tokio::select! { biased;
                 () = self.adopt(sealed, prepare) => {}
                 () = self.until_adrift(), if !self.is_adrift() => {}
+                () = sleep(TRANSFER_WAIT_MAX), if self.is_apart() => {}
             }
         }
     }

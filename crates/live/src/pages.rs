@@ -222,7 +222,7 @@ impl Live {
         let hand_out = async |(id, table): (PageId, String)| {
             let record = match self.read_page(id).await {
                 Some(page) => self.seal(page).await,
-                None if self.is_on_island() => return None,
+                None if self.is_adrift() => return None,
                 None => self.seal(tokio::time::timeout(FETCH_WAIT_MAX, fetch(table, id)).await.ok()??).await,
             };
             let nodes = Vec::from_iter(lacking.iter().filter(|it| it.1.contains(&id)).map(|it| *it.0));
