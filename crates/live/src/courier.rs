@@ -131,7 +131,8 @@ impl Live {
     /// Only scribes have one. A segment that is set apart asks the leader too, or it would never hear of a new alert.
     fn box_above(&self, trusts_parent: bool) -> Option<NodeId> {
         let leader = *self.catalog.leader().borrow();
-        let top = Some(leader.unwrap_or_else(|| self.first_box())).filter(|&it| it != self.link.id() && self.is_scribe())?;
+        let top =
+            Some(leader.unwrap_or_else(|| self.first_box())).filter(|&it| it != self.link.id() && self.is_scribe())?;
         let mut scribes = Vec::from_iter(self.scribes());
         scribes.sort_by_key(|&(segment, _)| Some(segment) != self.link.grid().segment_of(top));
         let place = scribes.iter().position(|&(_, it)| it == self.link.id()).filter(|&it| it > 0 && trusts_parent);

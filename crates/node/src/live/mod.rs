@@ -40,9 +40,14 @@ impl Node {
         let window = query.window.as_ref().map(|window| window.parse()).transpose().map_err(Error::invalid)?;
         let question = Question { schedule: query.schedule.clone(), window };
         let (after, wait) = (query.after.clone(), Duration::from_millis(query.wait_ms));
-        let figures = match self.live.briefing().wide_schedules.iter().any(|it| it.name == query.schedule) {
-            true => self.chained_figures(question, after, wait).await?,
-            false => self.live.figures(question, after, wait).await?,
+        let briefing = self.live.briefing();
+        let figures = match briefing.wide_schedules.iter().find(|it| it.name == query.schedule) {
+            Some(of) => match self.live_obstacle(of, &briefing.all_schedules()) {
+                // Clients take this to mean that they must wait for the log.
+                Some(reason) => return Err(Error::new(ErrorKind::NotFound, reason)),
+                None => self.chained_figures(question, after, wait).await?,
+            },
+            None => self.live.figures(question, after, wait).await?,
         };
         let mut reader = figures.reader()?;
         let next_piece = move || {

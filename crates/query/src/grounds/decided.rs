@@ -138,8 +138,8 @@ fn check_tests(plan: &LogicalPlan, measures: &Marks) -> Result<()> {
 fn has_judgement(plan: &LogicalPlan, measures: &Marks) -> bool {
     let walk = plan.apply_with_subqueries(|node| {
         let read = measures.of_inputs(node);
-        let is_found =
-            picks_the_worst(node, measures) || tests_in(node).iter().flat_map(split_conjunction).any(|it| judges(it, measures, &read));
+        let is_found = picks_the_worst(node, measures)
+            || tests_in(node).iter().flat_map(split_conjunction).any(|it| judges(it, measures, &read));
         Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     });
     walk.is_ok_and(|it| it == TreeNodeRecursion::Stop)

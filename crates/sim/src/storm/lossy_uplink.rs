@@ -1,8 +1,10 @@
 //! A box behind an uplink that loses most frames is asked for live figures. They should have its own segment's files.
+//! Once the uplink has healed, it should hear from the log again.
 
 use std::time::Duration;
 
 use futures::future::join_all;
+use tokio::time::sleep;
 use xorcast_live::Question;
 
 use super::oracle::Oracle;
@@ -26,6 +28,14 @@ pub async fn run(world: &World<'_>, loss: f64) {
             world.ask(asked, PATIENCE, async |node| node.live.figures(question.clone(), None, PATIENCE).await).await;
         if !answer.and_then(Result::ok).is_some_and(|it| it.label.segments.contains(&member.segment)) {
             world.history.broke(Promise::Progress, format!("{asked} has no live figures of its own segment"));
+        }
+        // A segment stays set apart for a while yet, and must hear of new alerts and warnings meanwhile.
+        let healed_unix_ms = world.unix_ms();
+        world.network.set_uplink_loss(member.segment, 0.0);
+        sleep(PATIENCE).await;
+        let heard_unix_ms = world.ask(asked, PATIENCE, async |node| node.live.log_heard_unix_ms()).await.flatten();
+        if heard_unix_ms < Some(healed_unix_ms) {
+            world.history.broke(Promise::Progress, format!("{asked} has not been briefed since its uplink healed"));
         }
     };
     let collectors = async {

@@ -1,9 +1,11 @@
 //! Live results follow what their files were read into.
 
 use chrono::{DateTime, Utc};
+use serde_json::Value;
 use xorcast_model::Window;
 
 use crate::harness::{Site, eventually};
+use crate::openapi::call;
 
 #[test]
 fn a_live_result_follows_a_file_that_is_read_again() {
@@ -28,4 +30,12 @@ fn a_live_result_follows_a_file_that_is_read_again() {
     expect("n\n0\n");
     send();
     expect("n\n1\n");
+}
+
+#[tokio::test]
+async fn a_schedule_without_live_results_is_not_found_there() {
+    let site = Site::with_small_table();
+    site.ok("schedule set --cluster c --name wide --sql sum.sql --lookback 900");
+    let (status, reason) = call(&site, "read", "get", "/v1/live?schedule=wide", &Value::Null).await;
+    assert!(status == 404 && reason.contains("several windows"), "{status}: {reason}");
 }
