@@ -59,4 +59,13 @@ A leader may be paused between its read and its write.
 | The island's backlog revised an older window | A warning that has gone from Alertmanager counts as ended by the newest closed window |
 | A new leader could not tell a warning that had gone from one that was never sent | The log notes which life of which Alertmanager has had it. That costs one more entry when a warning is raised |
 
+## A segment that was set apart heard nothing
+
+An island once did not list a warning from just before its cut. The cause showed when a new test failed four times in four after another test's short cut: the island's briefing was 38 s older than the second cut.
+The leader finds a segment poor after many short cuts. That segment then coordinated itself, and also asked itself for the briefing, for 30 s after the last such word. It now asks the leader whenever it knows of one, and fetches the history too.
+
+## What is left
+
+A leader could end every warning at a receiver whose alert it does not know. But two grids that share a receiver by mistake would then clear each other's, so such a warning needs `warning dismiss`.
+
 An Alertmanager that restarts during the cut forgets all, gets the grid's warning again, and the island clears it again.
