@@ -49,3 +49,11 @@ Keeping the wrong clocks' keys in the log was rejected: 2% of a large source is 
 The stream's head on the disk keeps the same two figures, for a restart on an island. One long write ends the wait only if it goes on from where the source had come: a fast clock's begins with a leap.
 
 A backlog of only wrong clocks is still believed if it is a source's very first write. A sound source of so few meters sends the same bytes, and must get its finals. `front/tests.rs` has a `known_issue_` test.
+
+## A backlog through several boxes
+
+A sender that takes boxes in turn with long writes makes a busy meter leap in each. A leap puts its clock in doubt, and the rare meters that would bear it out may all go through another box. Its rows then covered nothing for good.
+
+A first mend kept those rows until the meter had gone on alone without a leap. Its test went on live for long enough, and a real sender need not. Now a meter that was right until it leapt has its earlier rows counted
+once its later runs add up to as long as it would need without leaps. Doing so for any meter was set aside: a fast clock's backlog in several writes looks the same.
+The last three minutes through each box still wait for the sender's next writes there.

@@ -6,7 +6,7 @@ use xorcast_catalog::input::Spans;
 use xorcast_model::Patience;
 
 use super::sample::News;
-use super::{Series, is_fresh, jitter_ms, lateness_ms, spans_of};
+use super::{Series, is_fresh, jitter_ms, lateness_ms, overlap_ms, spans_of};
 
 /// The rows of any more cover nothing.
 const LEADERS_MAX: usize = 256;
@@ -22,6 +22,23 @@ struct Leader {
     /// It has gone on from here without the others.
     alone_from_unix_ms: i64,
     trial: Option<Trial>,
+    /// Only a leap has put its clock in doubt.
+    was_right: bool,
+    /// The end of the last write in which it came with meters that are in step.
+    accompanied_unix_ms: i64,
+}
+
+impl Leader {
+    /// A sender that takes boxes in turn makes a busy meter leap in every write. Its earlier rows count once it has gone
+    /// on alone for as long as it must without leaps.
+    fn release_before_leaps(&mut self, needed_ms: i64, silence_ms: i64, covered: &mut Spans) {
+        let alone_ms_since = |unix_ms: i64| overlap_ms(&self.withheld, unix_ms.max(self.accompanied_unix_ms), i64::MAX);
+        let mut kept = Spans::default();
+        for span in self.withheld.iter() {
+            if alone_ms_since(span.1) > needed_ms { &mut *covered } else { &mut kept }.add(span, silence_ms);
+        }
+        self.withheld = kept;
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -118,7 +135,7 @@ impl Leaders {
                 Clock::Fast => Clock::Doubtful,
                 clock => clock.max(Clock::Right),
             };
-            (leader.trial, leader.alone_from_unix_ms) = (None, i64::MAX);
+            (leader.trial, leader.alone_from_unix_ms, leader.was_right) = (None, i64::MAX, false);
             let withheld = std::mem::take(&mut leader.withheld);
             if leader.clock >= Clock::Right {
                 covered.join(&withheld, patience.silence_ms());
@@ -150,16 +167,22 @@ impl Leaders {
                 last
             },
             trial: None,
+            was_right: false,
+            accompanied_unix_ms: last,
         });
         let runs = spans_of(series.times(), silence_ms);
         if is_repeat {
             return leader.withheld.join(&runs, silence_ms);
         } else if runs.iter().any(|it| it.0 > leader.latest_unix_ms + silence_ms) {
             // It may have been set wrong.
+            leader.was_right |= leader.clock >= Clock::Right;
             (leader.clock, leader.alone_from_unix_ms) = (leader.clock.min(Clock::Unknown), last);
         }
         leader.alone_from_unix_ms = leader.alone_from_unix_ms.min(last);
         leader.latest_unix_ms = leader.latest_unix_ms.max(last);
+        if opening.is_some() {
+            leader.accompanied_unix_ms = leader.latest_unix_ms;
+        }
         leader.trial.take_if(|it| it.against + it.in_favour == 0);
         leader.trial.get_or_insert(Trial { unix_ms: last, write, against: 0, in_favour: 0 });
         leader.withheld.join(&runs, silence_ms);
@@ -173,6 +196,11 @@ impl Leaders {
         }
         if leader.clock >= Clock::Right {
             covered.join(&std::mem::take(&mut leader.withheld), silence_ms);
+        } else if leader.was_right
+            && last <= now_unix_ms + silence_ms
+            && leader.trial.as_ref().is_none_or(|it| it.against == 0)
+        {
+            leader.release_before_leaps(lateness_ms(patience) + silences * silence_ms, silence_ms, covered);
         }
     }
 

@@ -373,3 +373,64 @@ fn long_writes_through_two_boxes_leave_no_false_gap_and_hide_no_true_one() {
         }
     }
 }
+
+/// A backlog in writes of `write_s`, which go to the boxes in turn from its start. Then the sender goes on live, at its end.
+fn gaps_of_backlog_in_turn(rows: &[Row], backlog: Range<i64>, write_s: i64, boxes: i64) -> Vec<(i64, i64)> {
+    let (mut fronts, mut spans, mut passed, mut meters) = (BTreeMap::new(), Spans::default(), None, 0);
+    let number = |row: &Row| match row.0 {
+        it if it < backlog.start => (it - backlog.start).div_euclid(30) * boxes,
+        it if it < backlog.end => (it - backlog.start) / write_s,
+        it => it / 10 + 1_000,
+    };
+    for rows in rows.chunk_by(|a, b| number(a) == number(b)) {
+        let front = fronts.entry(number(&rows[0]).rem_euclid(boxes)).or_insert_with(|| after(meters, passed));
+        spans.join(&write(front, rows, backlog.end.max(rows[rows.len() - 1].0 + 1)), PATIENCE.silence_ms());
+        passed = passed.max(front.unix_ms);
+        meters = front.census().map_or(meters, |it| it.after(Some(meters)));
+    }
+    let spans = Vec::from_iter(spans.iter());
+    Vec::from_iter(spans.windows(2).map(|it| (it[0].1 / 1000, it[1].0 / 1000)))
+}
+
+/// The last minutes through each box wait until the sender has gone on for a while.
+#[test]
+fn a_backlog_through_several_boxes_leaves_no_false_gap_wherever_the_rare_meters_fall() {
+    for (write_s, boxes) in [(120, 2), (120, 3), (60, 3), (200, 2), (300, 2), (1_000, 2)] {
+        for (phase_s, start_s, end_s) in [(3, 1_800, 7_200), (3, 1_740, 7_300), (400, 1_800, 7_300), (3, 2_000, 7_700)]
+        {
+            for (live_s, settled_s) in
+                [(20 * boxes, end_s - write_s * boxes * (2 + 180 / (write_s - 10))), (1_000, end_s)]
+            {
+                let busy = (0..end_s + live_s).step_by(10).map(|it| (it, 0, it));
+                let rare = (phase_s..end_s).step_by(900).flat_map(|it| (1..51).map(move |key| (it, key, it)));
+                let mut rows = Vec::from_iter(busy.chain(rare));
+                rows.sort_unstable();
+                let gaps = gaps_of_backlog_in_turn(&rows, start_s..end_s, write_s, boxes);
+                assert!(gaps.iter().all(|it| it.0 >= settled_s), "{gaps:?} of {end_s} s, in writes of {write_s} s");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_busy_meter_that_is_set_wrong_in_such_a_backlog_hides_no_outage() {
+    for (lead_s, boxes) in [(300, 2), (600, 2), (600, 3)] {
+        let busy = (0..8_000).step_by(10).map(|it| (it, 0, it + if it < 2_400 { 0 } else { lead_s }));
+        let others = (0..8_000).step_by(60).flat_map(|it| (1..51).map(move |key| (it, key, it)));
+        let mut rows = Vec::from_iter(busy.chain(others).filter(|it| !(4_000..4_200).contains(&it.0)));
+        rows.sort_unstable();
+        let gaps = gaps_of_backlog_in_turn(&rows, 1_800..9_000, 120, boxes);
+        assert!(gaps.iter().any(|it| it.0 <= 4_000 && it.1 >= 4_200), "{gaps:?} with a lead of {lead_s} s");
+    }
+}
+
+#[test]
+fn leaping_on_alone_bears_out_only_a_meter_that_once_was_right() {
+    for (lead_s, is_covered) in [(0, true), (600, false)] {
+        let (front, mut spans) = (&mut Front::default(), Spans::default());
+        let run = |from_s: i64| Vec::from_iter((from_s..from_s + 120).step_by(10).map(|it| (it, 0, it + lead_s)));
+        write(front, &[run(0), Vec::from_iter((1..51).map(|key| (0, key, 0)))].concat(), 9_000);
+        (1..9).for_each(|it| spans.join(&write(front, &run(240 * it), 9_000), PATIENCE.silence_ms()));
+        assert_eq!(spans.containing((250 + lead_s) * 1000).is_some(), is_covered);
+    }
+}
