@@ -7,8 +7,6 @@ use xorcast_model::Grid;
 use xorcast_node::Policy;
 use xorcast_sim::{Scenario, make_table_after, run, start_all_spools};
 
-const SLOW_MENDING: u64 = 1_000_000_000_016;
-
 #[test]
 fn the_first_seeds_keep_every_promise() {
     let failure =
@@ -18,15 +16,8 @@ fn the_first_seeds_keep_every_promise() {
 
 #[test]
 fn the_first_seeds_with_announced_sources_keep_every_promise() {
-    let seeds = (0..40).into_par_iter().map(|it| 1_000_000_000_000 + it).filter(|&it| it != SLOW_MENDING);
+    let seeds = (0..40).into_par_iter().map(|it| 1_000_000_000_000 + it);
     seeds.for_each(|seed| assert_eq!(run(&Scenario::in_service(seed)).violation, None, "seed {seed}"));
-}
-
-/// The collectors of a lost spool send again one after the other, and each waits 90 s for its files to be taken.
-#[test]
-fn known_issue_mending_a_lost_spool_can_outlast_its_limit() {
-    let violation = run(&Scenario::in_service(SLOW_MENDING)).violation.expect("it is mended");
-    assert!(violation.to_string().starts_with("Progress: not all that collectors send"), "{violation}");
 }
 
 #[test]

@@ -315,11 +315,12 @@ impl Service<'_> {
     /// Sends what has not been acknowledged, and that share of the rest. Says whether anything was still owed. Of a
     /// window's receipts, the last is enough.
     pub(super) async fn resend(&self, index: CollectorIndex, share: f64) -> bool {
-        let collector = self.collector(index);
-        if self.spool(self.route(index)).is_settling() {
+        let (collector, spool) = (self.collector(index), self.spool(self.route(index)));
+        // Collectors that share a box do not wait for each other.
+        if spool.is_settling_in(&collector.folder()) {
             return true;
         }
-        let (mut files, mut receipts, mut owes) = (Vec::new(), Vec::new(), false);
+        let (mut files, mut receipts, mut owes) = (Vec::new(), Vec::new(), spool.is_settling());
         let mut is_sent = |acknowledged: Option<Instant>| {
             owes |= acknowledged.is_none();
             acknowledged.is_none() || self.world.chance(share)

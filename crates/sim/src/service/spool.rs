@@ -275,9 +275,15 @@ impl Spool {
         backup.0.iter().for_each(|(path, bytes)| system.create_synced(path, bytes.clone()));
     }
 
-    /// Whether the box, which gets no notice of renames, is waiting for a file to settle. Another would only start over.
+    /// Whether the box, which gets no notice of renames, is waiting for any file to settle.
     pub fn is_settling(&self) -> bool {
         !self.waiting().is_empty() && !self.0.lock().has_notices
+    }
+
+    /// The same for one source's folder. Another copy of a file there would only start over.
+    pub fn is_settling_in(&self, folder: &Path) -> bool {
+        let is_inside = |path: &PathBuf| path.parent().is_some_and(|it| it == folder || it == folder.join(".taking"));
+        self.is_settling() && self.waiting().iter().any(is_inside)
     }
 
     /// Whether the box can tell at once that a file is closed, and still has files to take.
