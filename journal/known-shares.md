@@ -58,3 +58,38 @@ An independent tester (a model) got a false 0 in four ways.
 | A peak that lacked a renamed count was dropped without a trace | It counts as forgotten |
 | Giving `--key` again dropped `--expected` | It is kept |
 | A live `--expected` by minute covers only the minutes so far, and was scaled by the progress again | The last result's sum shows whether it is for the whole window. Without one, the share is null until the close |
+
+## Counts that vary
+
+Eight peaks were too few. Twelve feeders that each once had one reading more left every whole key with a null share, so no warning cleared. These were weighed by argument.
+
+| Option | Verdict |
+|---|---|
+| Keep the largest lead that was dropped, as a bound | No. Leads multiply as peaks replace each other, and one feeder's switch would widen the bound for all |
+| Keep the dropped counts in the log, up to some size | No. With noise that is nearly every key, so a large grid is back where it was |
+| **Store the dropped counts as one object beside the peaks** | Chosen |
+
+A peak that must make room leaves the counts in which it led, each with its window and its query (`live/src/highest.rs`). The object is at most as large as one result, is written only when a key sets a record,
+and is repaired and backed up like an output. The result with the highest total always stays a peak, as totals cannot be told from counts by key.
+If a window is revised to less, its stored counts go, and the last 700 entries are examined again. If the object is lost, all results are, unless some have expired.
+
+The column `missing_share` does not use it, because it would then need every version of the object for ever. It is null there in place of 0, as before.
+
+## A box that was never whole
+
+A count says nothing of a box that every compared result lacked. That held every key if the SQL was set or changed while one box was dead, and a large grid always has some.
+
+| Option | Verdict |
+|---|---|
+| Compare with the results of the old SQL | No. The new count may be on another scale, and a new schedule has none |
+| Prove that both plans count alike | Helps only a change, and not a new schedule |
+| Run the query on the dead box's last files, to learn its keys | No. A `HAVING` or a join hides keys in a part of the input |
+| **Run the query once on a whole window in which the box still delivered** | Chosen |
+
+That job is a *witness* (`book/src/witnesses.rs`), and so is an ordinary result that is kept only because it had such a box. It needs the window's input, so a box that has been dead for longer than the retention still holds all keys.
+Nothing that the grid has then says which keys it fed.
+
+## A lower bound clears nothing
+
+A share that was only a lower bound passed `--max-missing` like any other: 99 readings against a remembered 100 cleared, though an overlooked result had 200. Warnings now ask for the most that a key may lack (`Evidence::share_at_most`).
+That is null where a higher count may have been overlooked, and goes by the higher count where that is of other SQL.

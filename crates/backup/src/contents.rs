@@ -65,6 +65,7 @@ pub fn describe(owner: &Owner) -> String {
         Owner::Lookup { table, version } => format!("version {version} of lookup table {table:?}"),
         Owner::Output { job } => format!("the output of job {job:?}"),
         Owner::Volume { id } => format!("volume {id} of old results"),
+        Owner::Counts { schedule } => format!("the highest counts of schedule {schedule:?}"),
         Owner::Manifest { name, .. } => name.clone(),
     }
 }

@@ -193,7 +193,7 @@ fn kind_of(state: &State, owner: &Owner) -> Kind {
         Owner::File { table, window, .. } => input(table, *window),
         Owner::Lookup { table, .. } => input(table, Window { start_unix_s: 0 }),
         Owner::Volume { .. } => Kind::Volume,
-        Owner::Output { .. } | Owner::Manifest { .. } => Kind::Copies,
+        Owner::Output { .. } | Owner::Counts { .. } | Owner::Manifest { .. } => Kind::Copies,
     }
 }
 

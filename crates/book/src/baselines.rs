@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 use xorcast_input::Rule;
-use xorcast_model::{NodeId, Window};
+use xorcast_model::{NodeId, Object, Window};
 
 use crate::normal::Lasting;
-use crate::{Job, Normal, Peak, State, schedule_behind, window_after};
+use crate::{Baseline, Job, Normal, Peak, State, schedule_behind, window_after};
 
 pub const BASELINE_WINDOWS: usize = 4;
 /// How many final results back to look for one of which nothing was given up.
@@ -20,21 +20,25 @@ const WINDOWS_SEARCHED_MAX: usize = 700;
 pub struct Baselines {
     #[n(0)]
     pub given_up: BTreeSet<NodeId>,
-    /// The results just before, the last whole one and the peaks. Their boxes include those that have become sources since.
+    /// The results just before, the last whole one, the peaks and the witnesses. Their boxes include those that have become
+    /// sources since.
     #[n(1)]
     pub earlier: Vec<(Job, BTreeSet<NodeId>)>,
     /// By job, the rows behind its own window, if they can still be told from those of a lookback.
     #[cbor(n(2), default)]
     pub own_rows: BTreeMap<String, Option<u64>>,
-    /// Those of `earlier` that are there only as peaks. One may be of this window or a later one.
+    /// Those of `earlier` that are there only as peaks or witnesses. One may be of this window or a later one.
     #[cbor(n(3), default)]
     pub lasting: BTreeSet<String>,
-    /// Some earlier result may have a higher count than all of these.
+    /// Some earlier result may have a higher count than all of these, and than `highest`.
     #[cbor(n(4), default)]
     pub is_partial: bool,
     /// The results that the schedule reads may be made with lookup tables, whose versions its pins do not have.
     #[cbor(n(5), default)]
     pub has_lookups_below: bool,
+    /// See [`Normal::highest`].
+    #[n(6)]
+    pub highest: Option<Object>,
 }
 
 impl Job {
@@ -48,7 +52,7 @@ impl State {
         let Some(job) = self.jobs.get(id) else { return Baselines::default() };
         let given_up = job.pin.given_up.clone();
         let Some((name, window)) = job.slot() else { return Baselines { given_up, ..Baselines::default() } };
-        let mut baselines = self.baselines_of(name, window);
+        let mut baselines = self.baselines_of(name, window, job.is_provisional() || !given_up.is_empty());
         baselines.earlier.retain(|(it, _)| it.id != job.id);
         baselines.own_rows.insert(job.id.clone(), self.own_rows(&job));
         Baselines { given_up, ..baselines }
@@ -58,7 +62,7 @@ impl State {
     pub fn next_baselines(&self, name: &str) -> Baselines {
         let newest = self.results(name, None, false, 1).pop().and_then(|job| job.windows.last().copied());
         let next = newest.map(|window| window_after(window, 1)).max(self.accepted_from(name));
-        next.map(|window| self.baselines_of(name, window)).unwrap_or_default()
+        next.map(|window| self.baselines_of(name, window, true)).unwrap_or_default()
     }
 
     /// It changes whenever those may have.
@@ -67,7 +71,7 @@ impl State {
     }
 
     /// For any result of this window.
-    fn baselines_of(&self, name: &str, window: Window) -> Baselines {
+    fn baselines_of(&self, name: &str, window: Window, may_lack_boxes: bool) -> Baselines {
         let before = |job: &Job| job.windows.last().map(|&window| window_after(window, -1));
         let final_through = |through: Option<Window>| {
             let through = through.filter(|&it| self.has_final_among(name, it, WINDOWS_SEARCHED_MAX))?;
@@ -81,7 +85,7 @@ impl State {
         earlier.extend(last_whole.filter(|whole| earlier.iter().all(|it| it.id != whole.id)));
         let mut own_rows = BTreeMap::from_iter(earlier.iter().map(|it| (it.id.clone(), self.own_rows(it))));
 
-        let (Lasting { peaks, is_partial }, mut lasting) = (self.lasting(name, window), BTreeSet::new());
+        let (Lasting { peaks, is_partial, highest }, mut lasting) = (self.lasting(name, window), BTreeSet::new());
         for Peak { job, rows } in peaks {
             let job = self.read_job(job);
             if !own_rows.contains_key(&job.id) {
@@ -92,15 +96,28 @@ impl State {
         }
         let from = self.accepted_from(name).filter(|&from| from <= window);
         earlier.retain(|it| it.windows.last().copied() >= from);
-        let with_unseen = |it: Job| {
-            let unseen = &it.pin.given_up | &self.later_sources(&it);
-            // Its output may linger for just this.
-            let Job { state, .. } = self.with_stored_place(self.jobs.at(it.pin.position).into_owned());
-            (Job { state, ..it }, unseen)
-        };
-        let earlier = earlier.into_iter().map(with_unseen).collect();
+        let mut earlier = Vec::from_iter(earlier.into_iter().map(|it| self.baseline(it)));
+        // An operator who accepts the counts does not speak for boxes that are away, so these may be from before that.
+        for (job, unseen) in self.witnesses(self.witnesses_of(name)).filter(|_| may_lack_boxes) {
+            if job.committed().is_some() && job.span().start < window && earlier.iter().all(|it| it.0.id != job.id) {
+                own_rows.entry(job.id.clone()).or_insert_with(|| self.own_rows(&job));
+                lasting.insert(job.id.clone());
+                earlier.push((job, unseen));
+            }
+        }
         let has_lookups_below = self.rules().has(Rule::KnownShares) && self.has_lookups_below(name);
-        Baselines { given_up: BTreeSet::new(), earlier, own_rows, lasting, is_partial, has_lookups_below }
+        Baselines { given_up: BTreeSet::new(), earlier, own_rows, lasting, is_partial, has_lookups_below, highest }
+    }
+
+    pub(crate) fn baseline(&self, job: Job) -> Baseline {
+        // Its output may linger for just this.
+        let Job { state, .. } = self.with_stored_place(self.jobs.at(job.pin.position).into_owned());
+        self.baseline_of_pin(Job { state, ..job })
+    }
+
+    pub(crate) fn baseline_of_pin(&self, job: Job) -> Baseline {
+        let unseen = &job.pin.given_up | &self.later_sources(&job);
+        (job, unseen)
     }
 
     /// Earlier SQL counts too, since its results are still read and compared. A table that is gone may have been one.
@@ -115,10 +132,10 @@ impl State {
 
     /// A pin has only the sum over all that it reads, in which a loss in the newest window would hardly show.
     pub(crate) fn own_rows(&self, job: &Job) -> Option<u64> {
-        let (_, own) = job.slot()?;
         if !job.reads_other_windows() && job.pin.results.is_empty() {
             return Some(job.pin.window_rows());
         }
+        let (_, own) = job.slot()?;
         let of_readings = job.pin.reads.iter().map(|(table, pinned)| {
             if !job.reads_other_windows() {
                 return Some(pinned.read.totals.rows);

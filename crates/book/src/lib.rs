@@ -59,6 +59,7 @@ mod troubles;
 mod unconfirmed;
 mod volumes;
 mod with_files;
+mod witnesses;
 mod yardsticks;
 
 pub use alert::{Alert, RECEIVERS, WARNINGS};

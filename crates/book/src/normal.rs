@@ -1,15 +1,17 @@
 //! What is normal for a schedule: the few results that together have each key's highest count. So a fall that lasts
-//! never comes to look whole. The log has no counts, so the leader examines each result and says which to keep.
+//! never comes to look whole. The log has no counts, so the leader examines each result and says which to keep. Where that
+//! would take too many, it stores the counts of the rest.
 
 use std::ops::Range;
 
 use minicbor::{Decode, Encode};
 use xorcast_input::{Position, Rule, Stamp};
-use xorcast_model::Window;
+use xorcast_model::{Object, Window};
 
 use crate::command::Verdict;
 use crate::series::Series;
-use crate::{Applied, BASELINE_WINDOWS, Coverage, Job, Refusal, State};
+use crate::witnesses::WITNESSES_MAX;
+use crate::{Applied, BASELINE_WINDOWS, Coverage, Job, Owner, Refusal, State, Submission, is_query_id};
 
 /// Every one is read for a result's shares.
 pub const PEAKS_MAX: usize = 8;
@@ -29,9 +31,15 @@ pub struct Normal {
     pub examined_to: usize,
     #[n(2)]
     pub peaks: Vec<Peak>,
-    /// Some key's highest count is in none of the peaks.
+    /// Some key's highest count is neither in a peak nor in `highest`.
     #[n(3)]
     pub has_forgotten: bool,
+    /// The highest counts of results that were peaks, and had to make room. It is a compressed `xorcast_live::Highest`.
+    #[n(4)]
+    pub highest: Option<Object>,
+    /// Jobs by the present query that had the boxes which the newest result lacks.
+    #[cbor(n(5), default)]
+    pub witnesses: Vec<String>,
 }
 
 /// A result that has a higher count than the others, for some key or in all.
@@ -66,13 +74,20 @@ pub struct Examination {
     pub outcome: Normal,
     /// The peaks so far, and the results to examine. Their jobs say where the outputs are.
     pub results: Vec<(Peak, Job)>,
+    /// To be submitted, and added to the witnesses.
+    pub further_witness: Option<Submission>,
+    /// What it leads to instead, but for `highest`, if some of those counts turn out to be wrong.
+    pub after_correction: Normal,
+    /// The same, if they are lost or of other columns.
+    pub after_loss: Normal,
 }
 
 /// The results that stand for all that a window is to be compared with, beyond those just before it.
 #[derive(Default)]
 pub(crate) struct Lasting {
     pub peaks: Vec<Peak>,
-    /// A higher count may be in none of them.
+    pub highest: Option<Object>,
+    /// A higher count may be in none of these.
     pub is_partial: bool,
 }
 
@@ -83,7 +98,10 @@ impl Series {
             self.normal.as_ref().is_some_and(|it| it.peaks.contains(peak))
                 || self.feed.range(0..normal.examined_to).rev().any(|(_, entry)| entry.job == peak.job)
         };
-        normal.examined_to <= self.feed_entries && normal.peaks.iter().all(is_known)
+        normal.examined_to <= self.feed_entries
+            && normal.peaks.iter().all(is_known)
+            && normal.witnesses.len() <= WITNESSES_MAX
+            && !normal.witnesses.iter().any(|it| is_query_id(it))
     }
 }
 
@@ -95,7 +113,8 @@ impl State {
         let Some(series) = self.series.get(name).filter(|_| self.schedules.contains_key(name)) else {
             return Err(Refusal::Invalid(format!("there is no schedule {name:?}")));
         };
-        let normal = match change {
+        let Normal { highest, witnesses, .. } = series.normal.clone().unwrap_or_default();
+        let mut normal = match change {
             NormalChange::Examined(normal) if normal.from == self.accepted_from(name) && series.fits(&normal) => normal,
             NormalChange::Examined(_) => return Ok(Applied::Unchanged),
             NormalChange::Accept { from, by } => {
@@ -105,11 +124,41 @@ impl State {
                 let since = entries.take_while(|(_, entry)| first.is_some_and(|first| entry.at >= first)).count();
                 let examined_to = series.feed_entries - since;
                 self.record(by, format!("accepted the counts of schedule {name:?} from window {from} on"));
-                Normal { from: Some(from), examined_to, ..Normal::default() }
+                Normal { from: Some(from), examined_to, witnesses, ..Normal::default() }
             }
         };
+        // Repair may have moved it since the examination began.
+        if normal.highest.as_ref().map(|it| it.digest) == highest.as_ref().map(|it| it.digest) {
+            normal.highest.clone_from(&highest);
+        }
+        self.condemned.check(&normal.highest)?;
+        self.outputs.list(&normal.highest);
+        self.outputs.unlist(&highest);
         self.series_mut(name).normal = Some(normal);
         Ok(Applied::Changed)
+    }
+
+    pub(crate) fn highest_objects(&self) -> impl Iterator<Item = (Owner, Object)> {
+        let own = |(name, series): (&String, &Series)| {
+            Some((Owner::Counts { schedule: name.clone() }, series.normal.as_ref()?.highest.clone()?))
+        };
+        self.series.iter().filter_map(own)
+    }
+
+    pub(crate) fn highest_mut(&mut self, name: &str) -> Option<&mut Object> {
+        self.series.get_mut(name)?.normal.as_mut()?.highest.as_mut()
+    }
+
+    pub(crate) fn move_highest(&mut self, name: &str, old: &Object, new: &Object) -> Option<bool> {
+        let object = self.highest_mut(name).filter(|it| [old, new].contains(&&**it))?;
+        let earlier = std::mem::replace(object, new.clone());
+        self.outputs.unlist([&earlier]);
+        self.outputs.list([new]);
+        Some(earlier != *new)
+    }
+
+    pub(crate) fn witnesses_of(&self, name: &str) -> &[String] {
+        self.judged_series(name).and_then(|it| it.normal.as_ref()).map_or(&[], |it| &it.witnesses)
     }
 
     pub fn accepted_from(&self, name: &str) -> Option<Window> {
@@ -131,13 +180,23 @@ impl State {
     pub fn examination(&self, name: &str) -> Option<Examination> {
         let series = self.judged_series(name)?;
         let mut outcome = self.sound_normal(name, series);
+        let further_witness;
+        (outcome.witnesses, further_witness) = self.choose_witnesses(name, &outcome.witnesses);
+        // What was wrong may have hidden lower counts. What is lost can be found again only in results that are kept.
+        let examined_to = outcome.examined_to.min(series.feed_entries.saturating_sub(REEXAMINED_ENTRIES));
+        let after_correction = Normal { examined_to, ..outcome.clone() };
+        let after_loss = match self.kept_from(name) <= outcome.from.unwrap_or(Window::EARLIEST) {
+            true => Normal { examined_to: 0, highest: None, ..outcome.clone() },
+            false => Normal { has_forgotten: true, highest: None, ..outcome.clone() },
+        };
         let entries = outcome.examined_to..series.feed_entries.min(outcome.examined_to + EXAMINED_AT_ONCE_MAX);
         let new = Vec::from_iter(self.results_among(name, series, entries.clone(), &outcome));
         outcome.examined_to = entries.end;
         let new = new.into_iter().map(|job| Peak { job, rows: self.own_rows(&self.jobs.at(job)) });
         let with_job = |peak: Peak| (peak, self.with_stored_place(self.jobs.at(peak.job).into_owned()));
         let results = std::mem::take(&mut outcome.peaks).into_iter().chain(new).map(with_job).collect();
-        Some(Examination { coverage: self.schedules.get(name)?.schedule.coverage.clone(), outcome, results })
+        let coverage = self.schedules.get(name)?.schedule.coverage.clone();
+        Some(Examination { coverage, outcome, results, further_witness, after_correction, after_loss })
     }
 
     /// Without the peaks that have turned out to be wrong. They may have hidden lower ones, which must be found again.
@@ -188,7 +247,7 @@ impl State {
         let is_sound = |peak: &Peak| !self.since_pin(&self.jobs.at(peak.job)).has_withdrawn_input;
         let noted = self.slot(name, window).and_then(|slot| slot.peaks.clone());
         if let Some(peaks) = noted.filter(|it| it.iter().all(is_sound)) {
-            return Lasting { peaks, is_partial: false };
+            return Lasting { peaks, ..Lasting::default() };
         }
         let normal = self.sound_normal(name, series);
         let first = normal.examined_to.max(series.feed_entries.saturating_sub(REEXAMINED_ENTRIES));
@@ -199,6 +258,7 @@ impl State {
         Lasting {
             is_partial: is_behind || normal.has_forgotten || Some(window) < normal.from,
             peaks: normal.peaks.iter().copied().chain(unexamined).collect(),
+            highest: normal.highest,
         }
     }
 
@@ -207,8 +267,8 @@ impl State {
         if self.judged_series(name).is_none() || self.result(name, window).is_some() {
             return;
         }
-        let Lasting { peaks, is_partial } = self.lasting(name, window);
-        if !is_partial && peaks.iter().all(|it| self.window_of(it) < Some(window)) {
+        let Lasting { peaks, highest, is_partial } = self.lasting(name, window);
+        if !is_partial && highest.is_none() && peaks.iter().all(|it| self.window_of(it) < Some(window)) {
             self.series_mut(name).slots.get_or_default(window).peaks = Some(peaks);
         }
     }
@@ -220,6 +280,7 @@ impl State {
     /// Those whose outputs later results may yet be compared with.
     pub(crate) fn peak_windows(&self, name: &str) -> Vec<Window> {
         let peaks = self.judged_series(name).and_then(|it| it.normal.as_ref()).into_iter().flat_map(|it| &it.peaks);
-        peaks.filter_map(|peak| self.window_of(peak)).collect()
+        let witnesses = self.witnesses_of(name).iter().filter_map(|id| Some(self.jobs.get(id)?.slot()?.1));
+        peaks.filter_map(|peak| self.window_of(peak)).chain(witnesses).collect()
     }
 }

@@ -55,6 +55,12 @@ pub enum Owner {
         #[n(1)]
         name: String,
     },
+    /// See [`crate::Normal::highest`]. From cluster version 3 on.
+    #[n(10)]
+    Counts {
+        #[n(0)]
+        schedule: String,
+    },
 }
 
 impl Owner {
@@ -168,6 +174,7 @@ impl State {
                 let series = self.volume(*id).and_then(|volume| self.series.get(&volume.schedule));
                 series.map(|series| series.tables.iter().cloned().collect())
             }
+            Owner::Counts { schedule } => self.series.get(schedule).map(|it| it.tables.iter().cloned().collect()),
             _ => None,
         };
         read.is_some_and(|read| read.iter().all(|it| it != table) && read.iter().any(|it| self.input.window_s(it) > 0))
@@ -187,7 +194,7 @@ impl State {
         self.result_objects().chain(self.input.objects_since(since).map(|(owner, object)| (owner.into(), object)))
     }
 
-    /// Those of outputs and volumes.
+    /// Those of outputs, volumes and highest counts.
     pub fn result_objects(&self) -> impl Iterator<Item = (Owner, Object)> {
         let outputs = self.loose_jobs().flat_map(|job| {
             let wholes = job.output_objects().unique_by(|object| object.id).map(|object| object.whole().into_owned());
@@ -196,7 +203,7 @@ impl State {
         let volumes = self
             .volumes()
             .flat_map(|it| it.objects.into_iter().map(move |object| (Owner::Volume { id: it.id }, object)));
-        outputs.chain(volumes)
+        outputs.chain(volumes).chain(self.highest_objects())
     }
 
     pub(crate) fn condemn(&mut self, ids: &[ObjectId]) -> Applied {
@@ -216,6 +223,7 @@ impl State {
             }
             Owner::Manifest { id, .. } => Ok(self.input.move_manifest(id, old, new, self.position)?.into()),
             Owner::Volume { id } => changed(self.move_volume(id, old, new).ok_or(Refusal::ObjectMoved)?),
+            Owner::Counts { schedule } => changed(self.move_highest(&schedule, old, new).ok_or(Refusal::ObjectMoved)?),
             Owner::Output { job } => changed(self.move_output(&job, old, new).ok_or(Refusal::ObjectMoved)? > 0),
         }
     }

@@ -59,6 +59,11 @@ impl State {
             self.volumes.insert(volume.id, volume);
         }
         for (name, series) in self.series.clone().iter() {
+            let highest = self.highest_mut(name).map(|object| {
+                to.object(object);
+                object.clone()
+            });
+            self.outputs.list(&highest);
             let slots = series.slots_in(ALL_TIME);
             for (window, _) in slots.filter(|(_, slot)| slot.result.iter().any(|it| !it.given_up.is_empty())) {
                 let result = &mut self.series_mut(name).slots.get_or_default(window).result;

@@ -72,6 +72,7 @@ impl State {
         }
         let baselines = self.baselines(id);
         let Some(coverage) = coverage else { return Some(Yardstick::Overall(baselines.share_of_rows(&job))) };
+        let baselines = baselines.for_column();
         let peers =
             if self.rules().has(Rule::JudgedResults) { baselines.peers(&job) } else { baselines.peers_by(&job, false) };
         let knows_moves = self.rules().has(Rule::KnownShares);

@@ -1,6 +1,7 @@
 //! What a job reads of a table, and what has become of that since. Only the list of its files looks at any.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
@@ -118,6 +119,12 @@ impl Input {
             changed_at,
             withdrawn_at: data.withdrawn_at(window),
         }
+    }
+
+    /// Those that have files in these windows.
+    pub fn boxes_with_files(&self, table: &str, windows: Range<Window>) -> BTreeSet<NodeId> {
+        let kept = self.data(table).into_iter().flat_map(|data| data.windows.range(windows.clone()));
+        kept.flat_map(|(_, facts)| facts.segments.values()).flat_map(|it| it.files_by_box.keys().copied()).collect()
     }
 
     /// Those of some segments that have files in a window.

@@ -421,6 +421,12 @@ impl Input {
         owed.filter(|it| it.receipts.is_none_or(|(first, _)| first >= end)).map(|it| it.via.unwrap_or(NO_BOX)).collect()
     }
 
+    /// For each source of these boxes, the last window for which it has sent a receipt.
+    pub fn last_receipts(&self, table: &str, boxes: &BTreeSet<NodeId>) -> Vec<Window> {
+        let own = self.sources(table).filter(|(_, facts)| boxes.contains(&facts.via.unwrap_or(NO_BOX)));
+        own.filter_map(|(_, facts)| Some(facts.receipts?.1)).collect()
+    }
+
     fn sources(&self, table: &str) -> impl Iterator<Item = (&Source, &SourceFacts)> {
         self.data(table).into_iter().flat_map(|data| &data.sources)
     }

@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Baselines, Coverage, Job, Leadership, RankedSchedule};
-use xorcast_model::cbor;
+use xorcast_catalog::{Coverage, Evidence, Job, Leadership, RankedSchedule};
+use xorcast_model::{Object, cbor};
 
 use crate::briefing::{Sealed, Stamp};
 use crate::shares::{Counted, query_of};
-use crate::{Briefing, Live, Tally, Usual, history};
+use crate::{Briefing, Highest, Live, Origin, Tally, Usual, history};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(10);
@@ -24,13 +25,15 @@ const TALLY_RETRY_DELAY: Duration = Duration::from_secs(60);
 type Usuals = Mutex<BTreeMap<String, Arc<Usual>>>;
 
 impl Live {
-    /// Keeps the briefing up to date. `tally` counts the keys of a result. Drop it when the leadership is lost.
-    pub async fn brief<F>(&self, lead: &Leadership, tally: impl Fn(Job, Coverage) -> F)
+    /// Keeps the briefing up to date. `tally` counts the keys of a result, and `read` fetches stored counts. Drop it when the
+    /// leadership is lost.
+    pub async fn brief<F, G>(&self, lead: &Leadership, tally: impl Fn(Job, Coverage) -> F, read: impl Fn(Object) -> G)
     where
+        G: Future<Output = Option<Arc<Highest>>>,
         F: Future<Output = Option<Arc<Tally>>>,
     {
         let usuals = Mutex::new(self.briefing().usual.clone());
-        tokio::join!(biased; self.write(lead, &usuals), self.count(lead, &usuals, tally));
+        tokio::join!(biased; self.write(lead, &usuals), self.count(lead, &usuals, tally, read));
     }
 
     async fn write(&self, lead: &Leadership, usuals: &Usuals) {
@@ -68,8 +71,14 @@ impl Live {
         }
     }
 
-    async fn count<F>(&self, lead: &Leadership, usuals: &Usuals, tally: impl Fn(Job, Coverage) -> F)
-    where
+    async fn count<F, G>(
+        &self,
+        lead: &Leadership,
+        usuals: &Usuals,
+        tally: impl Fn(Job, Coverage) -> F,
+        read: impl Fn(Object) -> G,
+    ) where
+        G: Future<Output = Option<Arc<Highest>>>,
         F: Future<Output = Option<Arc<Tally>>>,
     {
         let mut failed = BTreeMap::<String, Instant>::new();
@@ -92,14 +101,22 @@ impl Live {
                     continue;
                 }
                 let asked = name.clone();
-                let Baselines { mut earlier, is_partial, .. } =
-                    lead.study(move |state| state.next_baselines(&asked)).await;
+                let baselines = lead.study(move |state| state.next_baselines(&asked)).await;
+                let last =
+                    baselines.earlier.iter().filter(|it| it.0.sql == schedule.sql).max_by_key(|it| it.0.windows.last());
+                let is_made_whole = last.is_some_and(|(last, unseen)| {
+                    let alike = Vec::from_iter(baselines.earlier.iter().filter(|it| it.0.has_query_of(last)));
+                    Evidence::of(last, unseen, &alike) <= Evidence::Comparable
+                });
+                let last = last.map(|it| Origin::of(&it.0));
+                let (mut earlier, is_partial) = (baselines.earlier.clone(), baselines.is_partial);
                 if let Some(expected) = coverage.of_expected() {
                     let alike = earlier.into_iter().filter(|(job, _)| job.sql == schedule.sql);
                     earlier = Vec::from_iter(alike.max_by_key(|(job, _)| job.windows.last().copied()));
                     coverage = expected;
                 }
-                let ids = Vec::from_iter(earlier.iter().map(|(job, _)| job.id.clone()));
+                let stored = baselines.highest.iter().map(|it| it.digest.to_string());
+                let ids = Vec::from_iter(earlier.iter().map(|(job, _)| job.id.clone()).chain(stored));
                 let is_same = known.get(&name).is_some_and(|it| (&it.1, it.2) == (&ids, is_partial));
                 known.insert(name.clone(), (stamp, ids, is_partial));
                 if is_same {
@@ -107,17 +124,20 @@ impl Live {
                 }
                 let (mut results, mut lacks_one) = (Vec::new(), false);
                 for (job, _) in earlier {
-                    let (has_same_sql, window) = (job.sql == schedule.sql, job.windows.last().copied());
-                    let is_whole = !job.is_provisional() && job.pin.given_up.is_empty();
+                    let (has_same_sql, window) = (job.sql == schedule.sql, Origin::of(&job).window);
+                    // The others may have each box that the last one lacks.
+                    let is_whole = (!job.is_provisional() && job.pin.given_up.is_empty())
+                        || (is_made_whole && last == Some(Origin::of(&job)));
                     let lookups = Vec::from_iter(job.pin.versions.values().copied());
-                    match tally(job, coverage.clone()).await.zip(window) {
-                        Some((tally, window)) => {
-                            results.push(Counted { window, is_whole, has_same_sql, lookups, tally })
-                        }
+                    match tally(job, coverage.clone()).await {
+                        Some(tally) => results.push(Counted { window, is_whole, has_same_sql, lookups, tally }),
                         // Other SQL may lack the columns.
                         None => lacks_one |= has_same_sql,
                     }
                 }
+                let highest = OptionFuture::from(baselines.highest.map(&read)).await;
+                let highest = highest.map(|it| it.filter(|it| it.is_for(&coverage)));
+                lacks_one |= matches!(highest, Some(None));
                 if lacks_one {
                     known.remove(&name);
                     failed.insert(name.clone(), Instant::now());
@@ -126,7 +146,13 @@ impl Live {
                         continue;
                     }
                 }
-                let count = move || Usual::new(query_of(&schedule), &results, is_partial || lacks_one);
+                let count = move || {
+                    let usual = Usual::new(query_of(&schedule), &results, is_partial || lacks_one)?;
+                    Some(match highest.flatten().zip(last) {
+                        Some((highest, last)) => usual.raised(highest.split(|it| it.has_query_of(last, false))),
+                        None => usual,
+                    })
+                };
                 match self.cpu.brief(count).await {
                     Some(usual) => usuals.lock().insert(name, Arc::new(usual)),
                     None => usuals.lock().remove(&name),

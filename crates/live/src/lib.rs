@@ -10,7 +10,7 @@
 //! | `notes`, `journal` | The files that a segment has listed, and those that wait for the log |
 //! | `island`, `selection` | How an island finds its files, and counts each once |
 //! | `apart` | How a segment with a poor uplink becomes an island |
-//! | `desk`, `figures`, `shares` | Who has asked for figures, and what they get |
+//! | `desk`, `figures`, `shares`, `highest` | Who has asked for figures, and what they get |
 //!
 //! The `schedule` crate runs the rounds and jobs. Nothing here ever reaches the log, so none of it can change a committed result.
 
@@ -21,6 +21,7 @@ mod calls;
 mod courier;
 mod desk;
 mod figures;
+mod highest;
 mod history;
 mod island;
 mod journal;
@@ -49,6 +50,7 @@ pub use crate::briefing::{Briefing, ROSTERS};
 pub use crate::desk::{NoFigures, Question, Shift, check_window};
 pub use crate::figures::{FIGURES_BYTES_MAX, Figures, Label, Recall};
 pub use crate::history::{EARLIER_FORECAST_WINDOWS, History, Listed, Shelf, obstacle};
+pub use crate::highest::{Highest, Origin};
 pub use crate::island::{Gathered, Island};
 pub use crate::notes::{Note, Offer};
 pub use crate::pages::{Page, PageId, PageShares};

@@ -9,7 +9,7 @@ use xorcast_model::{Digest, NodeId, Window, cbor};
 
 use crate::keyed::Keyed;
 
-const KEYS_MAX: usize = 200_000;
+pub(crate) const KEYS_MAX: usize = 200_000;
 const COLUMN: &str = "missing_share";
 /// Collectors deliver about once a minute. Older readings are due, however few any box has had.
 const DUE_AFTER_MS: i64 = 90_000;
@@ -80,9 +80,9 @@ pub struct FirstLook {
     pub share_of_rows: f64,
 }
 
-fn highest<'a>(results: &[&'a Counted]) -> BTreeMap<&'a str, u64> {
+fn highest<'a>(counts: impl Iterator<Item = (&'a str, u64)>) -> BTreeMap<&'a str, u64> {
     let mut highest = BTreeMap::new();
-    for (key, count) in results.iter().flat_map(|it| it.tally.iter()) {
+    for (key, count) in counts {
         let most = highest.entry(key).or_default();
         *most = count.max(*most);
     }
@@ -105,7 +105,7 @@ impl Usual {
         let has_exact_whole = results.iter().any(|it| it.is_whole && is_exact(it));
         let (alike, others): (Vec<_>, Vec<_>) =
             results.iter().partition(|it| if has_exact_whole { is_exact(it) } else { it.has_same_sql });
-        let (counts, mut higher) = (highest(&alike), highest(&others));
+        let [counts, mut higher] = [&alike, &others].map(|all| highest(all.iter().flat_map(|it| it.tally.iter())));
         higher.retain(|key, count| Some(&*count) > counts.get(key));
         let moved = others.iter().filter(|it| it.lookups != last.lookups);
         Some(Self {
@@ -118,6 +118,15 @@ impl Usual {
             others: higher.into(),
             totals: (alike.iter().map(|it| it.tally.total()).max(), moved.map(|it| it.tally.total()).max()),
         })
+    }
+
+    /// With the highest counts of further results: of those by the last one's query, and of the others.
+    pub(crate) fn raised(self, [alike, others]: [Tally; 2]) -> Self {
+        let counts = highest(self.counts.iter().map(|(key, (count, _))| (key, count)).chain(alike.iter()));
+        let mut higher = highest(self.others.iter().chain(others.iter()));
+        higher.retain(|key, count| Some(&*count) > counts.get(key));
+        let counts = BTreeMap::from_iter(counts.into_iter().map(|(key, count)| (key, (count, 0)))).into();
+        Self { counts, others: higher.into(), ..self }
     }
 
     /// For figures that say themselves what is due. That may be for the whole window, or for the buckets so far. Only

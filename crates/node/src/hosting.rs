@@ -62,10 +62,14 @@ pub(crate) async fn run_schedules(node: Node) {
             let node = node.clone();
             async move { node.tally_in_reach(&job, &coverage).await }
         };
+        let read = |object| {
+            let node = node.clone();
+            async move { node.highest_counts(&object).await.ok().flatten() }
+        };
         tokio::join!(
             scheduler.run(&lead),
             retention::keep(&node, lead.clone()),
-            node.live.brief(&lead, tally),
+            node.live.brief(&lead, tally, read),
             node.keep_examining(&lead),
             crate::give_up::keep_giving_up(&node, &lead)
         );

@@ -236,3 +236,20 @@ fn results_outlast_their_time_while_a_running_job_reads_them() {
     apply(&mut state, [cancel()]);
     assert_eq!(state.apply(expiry), Ok(Applied::Changed));
 }
+
+#[test]
+fn stored_counts_are_listed_until_others_take_their_place_and_stay_where_repair_has_put_them() {
+    let mut state = after([load(nth(0))]);
+    let store = |highest: Object| {
+        let change = NormalChange::Examined(Normal { highest: Some(highest), ..Normal::default() });
+        Command::Normal { schedule: "load".into(), change }
+    };
+    let (owner, moved) = (Owner::Counts { schedule: "load".into() }, Object { id: ObjectId(9), ..object(1) });
+    let repair = Command::ReplaceObject { owner: owner.clone(), old: object(1), new: moved.clone() };
+    apply(&mut state, [store(object(1)), repair, store(object(1))]);
+    assert_eq!(Vec::from_iter(state.objects()), [(owner, moved)]);
+    let ids = [1, 2, 9].map(ObjectId);
+    assert_eq!(state.unlisted(&ids), [1, 2].map(ObjectId));
+    apply(&mut state, [store(object(2))]);
+    assert_eq!(state.unlisted(&ids), [1, 9].map(ObjectId));
+}

@@ -56,7 +56,7 @@ impl Redundancy {
     pub(crate) fn note_unspread(&mut self, owner: &Owner) {
         let whole = match owner {
             Owner::File { table, .. } | Owner::Lookup { table, .. } => format!("table {table}"),
-            Owner::Output { .. } | Owner::Volume { .. } => "results".to_owned(),
+            Owner::Output { .. } | Owner::Volume { .. } | Owner::Counts { .. } => "results".to_owned(),
             Owner::Manifest { .. } => "the catalog".to_owned(),
         };
         *self.unspread.entry(whole).or_default() += 1;
@@ -101,5 +101,6 @@ fn name(owner: &Owner, grid: &Grid) -> String {
         Owner::Manifest { name, .. } => name.clone(),
         Owner::Output { job } => format!("the output of job {job:?}"),
         Owner::Volume { id } => format!("volume {id} of old results"),
+        Owner::Counts { schedule } => format!("the highest counts of schedule {schedule:?}"),
     }
 }

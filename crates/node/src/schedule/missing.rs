@@ -10,26 +10,29 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use futures::future::{join_all, join3, try_join};
+use futures::future::{OptionFuture, join_all, join4, try_join};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use xorcast_archive::place_of;
 use xorcast_catalog::{Baseline, Baselines, COUNTED_BYTES_MAX, Coverage, Evidence, Job, Peers, Rule, Usual};
-use xorcast_live::Tally;
+use xorcast_live::{Highest, Origin, Tally};
 use xorcast_model::engine::{Engine, KeyOrigin, OutputFormat};
-use xorcast_vault::margin;
+use xorcast_model::{Digest, Object, cbor};
+use xorcast_net::Class;
+use xorcast_vault::{Unread, margin};
 
 use crate::{Error, ErrorKind, Node, Result, api};
 
 const TALLIES_KEPT_MAX: usize = 64;
 /// In all of them, which is about 60 MB.
 const KEYS_KEPT_MAX: usize = 2_400_000;
+const HIGHEST_KEPT_MAX: usize = 4;
 /// How often the keepers of an output that is slow to come are asked whether they are there.
 const REACH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Those of the results that were asked about last. A result never changes.
 #[derive(Default)]
-pub(crate) struct Tallies(Mutex<VecDeque<KeptTally>>);
+pub(crate) struct Tallies(Mutex<VecDeque<KeptTally>>, Mutex<VecDeque<(Digest, Arc<Highest>, Instant)>>);
 
 struct KeptTally {
     job_id: String,
@@ -42,6 +45,7 @@ impl Tallies {
     /// Or every box that was once asked would keep them for ever.
     pub fn forget_unused(&self, unused_for: Duration) {
         self.0.lock().retain(|it| it.used_at.elapsed() <= unused_for);
+        self.1.lock().retain(|(.., fetched_at)| fetched_at.elapsed() <= unused_for);
     }
 }
 
@@ -82,14 +86,25 @@ impl Node {
             try_join(self.catalog.schedules(self.deadline()), self.catalog.baselines(job.id.clone(), self.deadline()))
                 .await?;
         let coverage = job.schedule.as_ref().and_then(|name| schedules.get(name)?.coverage.as_ref());
-        self.missing_by(job, coverage, &baselines).await
+        self.compare_counts(job, coverage, &baselines, Evidence::share).await
     }
 
+    /// For an all-clear: no key lacks more than its share.
     pub(crate) async fn missing_by(
         &self,
         job: &Job,
         coverage: Option<&Coverage>,
         baselines: &Baselines,
+    ) -> Result<api::Missing> {
+        self.compare_counts(job, coverage, baselines, Evidence::share_at_most).await
+    }
+
+    async fn compare_counts(
+        &self,
+        job: &Job,
+        coverage: Option<&Coverage>,
+        baselines: &Baselines,
+        share_of_key: fn(Evidence, u64, Usual) -> Option<f64>,
     ) -> Result<api::Missing> {
         let overall = |missing_share| api::Missing { missing_share, key_column: None, keys: Vec::new() };
         let missing_share = baselines.share_of_rows(job);
@@ -98,36 +113,50 @@ impl Node {
             return Ok(self.missing_as_stated(job, coverage, &expected, baselines).await.unwrap_or(overall(None)));
         }
         let peers = baselines.peers(job);
-        let (moves, Peers { alike, others, .. }) = (baselines.moves(job, &peers, coverage), peers);
+        let (moves, Peers { alike, others, span_lookups, .. }) = (baselines.moves(job, &peers, coverage), peers);
         // The result itself must not be held back, and shares that are unknown mislead nobody.
         let tally = async |job: &Job| self.tally_in_reach(job, coverage).await;
         let tally_all = |results: &[&'_ Baseline]| {
             join_all(Vec::from_iter(results.iter().map(|it| it.0.clone()).map(async |it| tally(&it).await)))
         };
-        let (own, tallies, other_tallies) = join3(tally(job), tally_all(&alike), tally_all(&others)).await;
-        let lacks_peak =
-            alike.iter().zip(&tallies).any(|((it, _), tally)| tally.is_none() && baselines.lasting.contains(&it.id));
+        let stored = OptionFuture::from(baselines.highest.as_ref().map(async |it| {
+            let highest = self.highest_in_reach(it).await.filter(|it| it.is_for(coverage))?;
+            let own = Origin::of(job);
+            Some(highest.split(|it| it.window < own.window && it.has_query_of(own, span_lookups)))
+        }));
+        let (own, tallies, other_tallies, stored) =
+            join4(tally(job), tally_all(&alike), tally_all(&others), stored).await;
+        let lacks_peak = matches!(stored, Some(None))
+            || alike.iter().zip(&tallies).any(|((it, _), tally)| tally.is_none() && baselines.lasting.contains(&it.id));
         let has_all = tallies.iter().all(Option::is_some);
         let Some(own) = own.filter(|_| has_all || job.is_provisional()) else { return Ok(overall(missing_share)) };
-        let (alike, tallies): (Vec<_>, Vec<_>) =
+        let (alike, mut tallies): (Vec<_>, Vec<_>) =
             alike.into_iter().zip(tallies).filter_map(|(it, tally)| Some((it, tally?))).unzip();
         // A provisional result is judged by those that are in reach.
         let counted = (vec![true; alike.len()], Vec::from_iter(other_tallies.iter().map(Option::is_some)));
         let evidence =
             baselines.evidence(job, &alike).unless_partial(lacks_peak).unless_uncounted(&counted.0, &counted.1);
-        let other_tallies = Vec::from_iter(other_tallies.into_iter().flatten());
+        let mut other_tallies = Vec::from_iter(other_tallies.into_iter().flatten());
         // The query counts a corrected reading once, and the input has it twice.
         let total = |tally: &Arc<Tally>| tally.total();
         let usual_total =
             Usual { alike: tallies.iter().map(total).max(), other: other_tallies.iter().map(total).max(), moved: None };
         let missing_share =
             usual_total.alike.filter(|_| has_all).map_or(missing_share, |_| evidence.share(total(&own), usual_total));
+        // They are of many results, so they have no total.
+        if let Some([alike, others]) = stored.flatten() {
+            tallies.push(alike.into());
+            other_tallies.push(others.into());
+        }
         let keys = BTreeSet::from_iter(tallies.iter().chain(&other_tallies).chain([&own]).flat_map(|it| it.keys()));
         let most = |tallies: &[Arc<Tally>], key| tallies.iter().filter_map(|it| it.get(key)).max();
         let (evidence, moved) = moves.map_or((evidence, None), |it| it.leave(evidence, own.total(), usual_total));
         let keys = keys.into_iter().map(|key| {
             let usual = Usual { alike: most(&tallies, key), other: most(&other_tallies, key), moved };
-            api::KeyShare { key: key.to_owned(), missing_share: evidence.share(own.get(key).unwrap_or(0), usual) }
+            api::KeyShare {
+                key: key.to_owned(),
+                missing_share: share_of_key(evidence, own.get(key).unwrap_or(0), usual),
+            }
         });
         Ok(api::Missing { missing_share, key_column: Some(coverage.key.clone()), keys: keys.collect() })
     }
@@ -162,12 +191,40 @@ impl Node {
     pub(super) async fn try_tally(&self, job: &Job, coverage: &Coverage) -> Result<Arc<Tally>> {
         tokio::select! { biased;
             tally = self.tally_of(job, coverage) => tally,
-            () = self.until_out_of_reach(job) => Err(Error::unavailable("its output is out of reach")),
+            () = self.until_out_of_reach(job.stored_objects().cloned().collect()) => {
+                Err(Error::unavailable("its output is out of reach"))
+            }
         }
     }
 
-    async fn until_out_of_reach(&self, job: &Job) {
-        let objects = Vec::from_iter(job.stored_objects().cloned());
+    async fn highest_in_reach(&self, object: &Object) -> Option<Arc<Highest>> {
+        tokio::select! { biased;
+            highest = self.highest_counts(object) => highest.ok().flatten(),
+            () = self.until_out_of_reach(vec![object.clone()]) => None,
+        }
+    }
+
+    /// `None` if they are lost for good.
+    pub(crate) async fn highest_counts(&self, object: &Object) -> Result<Option<Arc<Highest>>> {
+        if let Some((_, kept, _)) = self.tallies.1.lock().iter().find(|it| it.0 == object.digest) {
+            return Ok(Some(kept.clone()));
+        }
+        let chunks = match self.vault.fetch_all(Class::Output, object).await {
+            Ok(chunks) => chunks,
+            Err(_) if self.vault.unreadable(vec![object]).await?.get(&object.id) == Some(&Unread::Lost) => {
+                return Ok(None);
+            }
+            Err(error) => return Err(error.into()),
+        };
+        let read = self.cpu.brief(move || cbor::decode_compressed::<Highest>(&chunks.concat())).await;
+        let Ok(highest) = read.map(Arc::new) else { return Ok(None) };
+        let mut kept = self.tallies.1.lock();
+        kept.truncate(HIGHEST_KEPT_MAX - 1);
+        kept.push_front((object.digest, highest.clone(), Instant::now()));
+        Ok(Some(highest))
+    }
+
+    async fn until_out_of_reach(&self, objects: Vec<Object>) {
         loop {
             sleep(REACH_CHECK_INTERVAL).await;
             let words = self.vault.words_of_keepers(&objects).await;

@@ -96,7 +96,11 @@ fn has_running_jobs(lead: &Leadership) -> bool {
 }
 
 fn protection_of(owner: &Owner) -> Protection {
-    if matches!(owner, Owner::Output { .. } | Owner::Manifest { .. }) { Protection::Copies } else { Protection::Shards }
+    if matches!(owner, Owner::Output { .. } | Owner::Counts { .. } | Owner::Manifest { .. }) {
+        Protection::Copies
+    } else {
+        Protection::Shards
+    }
 }
 
 /// `far_tables` are those that are declared `survive = 'segment'`.
@@ -105,7 +109,7 @@ fn far_of(owner: &Owner, far_tables: &BTreeSet<String>) -> Option<Far> {
         Owner::File { table, .. } => far_tables.contains(table).then_some(Far::Input),
         Owner::Lookup { .. } => Some(Far::Lookup),
         Owner::Volume { .. } => Some(Far::Volume),
-        Owner::Output { .. } | Owner::Manifest { .. } => None,
+        Owner::Output { .. } | Owner::Counts { .. } | Owner::Manifest { .. } => None,
     }
 }
 

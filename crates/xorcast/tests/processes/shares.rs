@@ -159,3 +159,107 @@ fn renaming_the_count_makes_no_fall_the_new_normal() {
     site.ok(&format!("schedule accept-counts --cluster c --name s --from {}", feeders.window(8)));
     assert_eq!(feeders.shares(8, 5..20), json!([0.0, [0.0, 0.0]]));
 }
+
+/// Twelve feeders, which three boxes' collectors deliver with receipts, and an alert on their loads.
+struct Collectors(Feeders);
+
+/// By box, how many meters of each feeder have a reading.
+type Heard<'a> = &'a [(usize, [usize; 12])];
+
+impl Collectors {
+    const LOAD: &str = "SELECT feeder, max(kw) AS kw, count(kw) AS n FROM r GROUP BY 1";
+
+    fn new() -> Self {
+        let first = Window::containing(chrono::Utc::now().timestamp() - 9 * 3600, 900);
+        let it = Feeders { site: Site::new(), first };
+        it.site.ok("cluster up --cluster c --nodes-per-segment 3 --threads 1");
+        it.site.write("r.sql", "CREATE TABLE r (ts TIMESTAMP, feeder BIGINT, meter BIGINT, kw BIGINT)");
+        it.site.ok("table create --cluster c --schema r.sql");
+        Self(it)
+    }
+
+    fn set(&self, sql: &str, from: i64) {
+        let (site, from) = (&self.0.site, self.0.window(from));
+        site.write("load.sql", sql);
+        site.write("over.sql", "SELECT feeder, kw > 5 AS is_over FROM results.s");
+        site.ok(&format!("schedule set --cluster c --name s --sql load.sql --from {from} {BY_KEY}"));
+        let alert = "--alert feeder --when is_over --stale-after 86400";
+        site.ok(&format!("schedule set --cluster c --name over --sql over.sql --from {from} {alert}"));
+    }
+
+    fn deliver(&self, index: i64, kw: u32, heard: Heard) {
+        let (site, window, time) = (&self.0.site, self.0.window(index), &self.0.time(index));
+        for (node, counts) in heard {
+            let rows = counts.iter().enumerate().flat_map(|(feeder, &count)| {
+                (0..count).map(move |meter| format!("{time},{feeder},{},{kw}\n", 1_000 * node + meter))
+            });
+            let (name, text) = (format!("{index}.csv"), format!("ts,feeder,meter,kw\n{}", String::from_iter(rows)));
+            let sha256 = hex::encode(ring::digest::digest(&ring::digest::SHA256, text.as_bytes()));
+            site.write(&name, &text);
+            site.write("receipt", &format!("{sha256}  {name}\n"));
+            site.ok(&format!(
+                "ingest --cluster c --node n00{node} --table r --window {window} --receipt receipt {name}"
+            ));
+        }
+    }
+
+    /// Waits until the feeders with a share above 0 are just these, and none is null.
+    #[track_caller]
+    fn expect_short(&self, index: i64, wanted: Value) {
+        let (site, window) = (&self.0.site, self.0.window(index));
+        let ask = "schedule result --cluster c --name s --provisional --output o.csv --report o.json";
+        eventually(&format!("window {index} has the shares {wanted}"), || {
+            site.command(&format!("{ask} --window {window}")).output().unwrap().status.success() && {
+                let keys = site.json("o.json")["keys"].as_array().unwrap().clone();
+                let short = keys.iter().filter(|it| it["missing_share"] != 0.0);
+                keys.len() == 12 && json!(Vec::from_iter(short.map(|it| [&it["key"], &it["missing_share"]]))) == wanted
+            }
+        });
+    }
+
+    #[track_caller]
+    fn expect_firing(&self, index: i64, wanted: Value) {
+        eventually(&format!("window {index} has the warnings {wanted}"), || {
+            let list = self.0.site.ok_json("warning list --cluster c --json");
+            let firing = Vec::from_iter(list["firing"].as_array().unwrap().iter().map(|it| &it["key"]));
+            list["alerts"][0]["window"] == self.0.window(index).to_string() && json!(firing) == wanted
+        });
+    }
+}
+
+#[test]
+fn warnings_clear_though_each_feeder_had_its_highest_count_in_another_window() {
+    let grid = Collectors::new();
+    grid.set(Collectors::LOAD, 0);
+    // The first has the slightest lead, so it is the first that is kept only as a count.
+    let most = |feeder: usize| 20 + feeder.min(1) * 5;
+    for index in 0..12 {
+        grid.deliver(index as i64, 9, &[(0, std::array::from_fn(|it| if it == index { most(it) } else { 19 }))]);
+    }
+    let mut counts = std::array::from_fn(most);
+    counts[0] = 19;
+    for index in 12..14 {
+        grid.deliver(index, 9, &[(0, counts)]);
+        grid.expect_short(index, json!([["0", 0.05]]));
+    }
+    grid.deliver(14, 1, &[(0, counts)]);
+    grid.expect_firing(14, json!(["0"]));
+}
+
+#[test]
+fn a_box_that_is_dead_when_the_counting_query_is_set_or_changed_holds_only_its_own_feeders() {
+    let (grid, alive) = (Collectors::new(), [(0, [6; 12]), (1, [3; 12])]);
+    let dead = (2, std::array::from_fn(|it| usize::from(it == 7)));
+    grid.deliver(0, 9, &[alive[0], alive[1], dead]);
+    (1..3).for_each(|index| grid.deliver(index, 9, &alive));
+    let changed = "SELECT feeder, max(kw) AS kw, 2 * count(kw) AS n FROM r GROUP BY 1";
+    for (sql, first) in [(Collectors::LOAD, 3), (changed, 6)] {
+        grid.set(sql, 3);
+        for index in first..first + 2 {
+            grid.deliver(index, 9, &alive);
+            grid.expect_short(index, json!([["7", 0.1]]));
+        }
+        grid.deliver(first + 2, 1, &alive);
+        grid.expect_firing(first + 2, json!(["7"]));
+    }
+}
