@@ -135,6 +135,9 @@ impl State {
             }
         };
         self.check_room_for(&job)?;
+        if job.schedule.is_some() && job.attempt == 1 && !job.is_provisional() {
+            job.pin.reads.keys().for_each(|table| self.input.note_final(table, job.own_end()));
+        }
         // A dashboard's queries would soon push all else out of the audit trail.
         if !is_query_id(&job.id) {
             self.record(by, format!("submitted job {:?}, attempt {}", job.id, job.attempt));

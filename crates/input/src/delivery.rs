@@ -44,6 +44,7 @@ impl TableData {
         if is_heard && (source.name != Source::INGEST || self.shelf.files(place.0)[place.1].source == *source) {
             self.hear_from(source, Some(delivery.via), route == Route::Spooled);
             self.shorten_pause(source, home);
+            self.has_begun_by(source, parts.iter().map(|&(window, _)| window).chain([home]).min());
         }
         parts.iter().map(|&(window, _)| window).chain([home]).for_each(|it| self.renew(it, route != Route::Pushed));
 

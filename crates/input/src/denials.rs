@@ -54,12 +54,16 @@ impl TableData {
     }
 
     /// Whether this is a silent box that has answered for the window.
-    pub fn has_denied(&self, facts: &SourceFacts, window: Window) -> bool {
+    fn has_denied(&self, facts: &SourceFacts, window: Window) -> bool {
         facts.standing == Standing::Presumed && self.answers_for(facts.denial, window)
     }
 
     pub fn is_owed_for(&self, facts: &SourceFacts, window: Window) -> bool {
-        facts.is_owed() && !self.has_denied(facts, window)
+        facts.is_owed() && self.concerns(facts, window)
+    }
+
+    pub fn concerns(&self, facts: &SourceFacts, window: Window) -> bool {
+        !self.has_denied(facts, window) && !self.is_before_beginning(facts, window)
     }
 
     /// For a box that has fallen silent since its denial, the window that was open then.

@@ -8,6 +8,7 @@
 //! On a large grid the files of old windows leave the voters (`manifest`, `sealing`). No rule knows of that.
 
 mod arrival;
+mod beginnings;
 mod calendar;
 mod change;
 mod command;

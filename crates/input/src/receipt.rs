@@ -25,6 +25,7 @@ impl TableData {
         rules: Rules,
         now: Position,
     ) {
+        self.has_begun_by(source, Some(window));
         let facts = self.source_mut(source);
         facts.receipts = Some(facts.receipts.map_or((window, window), |it| (it.0.min(window), it.1.max(window))));
         facts.resumed_with.get_or_insert(window);
@@ -72,6 +73,7 @@ impl TableData {
         self.check_sources([source])?;
         self.check_may_spool(source)?;
         self.hear_from(source, Some(via), source.name != Source::INGEST);
+        self.has_begun_by(source, windows.iter().min().copied());
         let own = windows.last().map(|&it| self.find_or_add(source, sha256, it)).or_else(|| self.find(source, sha256));
         let blocks = self.shelf.blocks_with(hint_of_bytes(sha256)).map(|(id, _)| id).take(HOLDERS_SEARCHED_MAX);
         let others = Vec::from_iter(blocks).into_iter().filter_map(|id| self.find_in(id, sha256));

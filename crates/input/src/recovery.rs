@@ -317,6 +317,7 @@ impl TableData {
 
     /// A box tells of its own folders, and one that is down cannot tell again. So each is counted on until it has.
     fn call_the_roll(&mut self, grid: &BTreeSet<NodeId>) {
+        self.forget_beginnings();
         self.change_streams(|stream| {
             stream.forget_spans();
             true

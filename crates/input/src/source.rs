@@ -182,6 +182,9 @@ pub struct SourceFacts {
     /// When it was last stopped, nothing but its silence spoke for a collector.
     #[n(24)]
     pub was_only_presumed: Option<bool>,
+    /// It owes no window that starts earlier.
+    #[n(25)]
+    pub begins_with: Option<Window>,
 }
 
 impl SourceFacts {
@@ -230,6 +233,7 @@ impl SourceFacts {
             resumed_with: None,
             excused_before: None,
             pause: None,
+            begins_with: None,
             folder: None,
             folders: None,
             paused_at: None,
@@ -285,6 +289,7 @@ impl TableData {
 
     /// A source that is heard from feeds, even if it had been stopped.
     pub fn hear_from(&mut self, source: &Source, via: Option<NodeId>, is_collector: bool) {
+        self.note_beginning(source);
         self.end_pause(source);
         let facts = self.source_mut(source);
         (facts.standing, facts.via, facts.has_held_files) = (Standing::Feeding, via.or(facts.via), true);
@@ -371,6 +376,7 @@ impl TableData {
             || if is_declared { !own.has_held_sources } else { own.standing == Standing::Presumed && has_stood_alone };
         let goes_on = has_fed && folders.keys().all(|source| source.node.is_none());
         if goes_on || own.has_held_files || (folders.is_empty() && !own.has_held_sources) {
+            self.note_beginning(&Source::new(node, Source::SPOOL));
             self.end_pause(&Source::new(node, Source::SPOOL));
             let own = self.source_mut(&Source::new(node, Source::SPOOL));
             (own.standing, own.is_collector) = (Standing::Feeding, true);

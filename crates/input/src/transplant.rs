@@ -96,6 +96,7 @@ impl TableData {
 
     fn transplant(&mut self, to: &Transplant, unix_ms: i64) {
         self.shelf.transplant(to);
+        self.forget_beginnings();
         let sources = take(&mut self.sources).into_iter();
         self.sources = sources.map(|(source, facts)| (to.source(source), to.source_facts(facts, unix_ms))).collect();
         let withdrawn = take(&mut self.withdrawn).into_iter();

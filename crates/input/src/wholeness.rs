@@ -166,7 +166,7 @@ impl TableData {
             let is_in_doubt = facts.stream.as_ref().is_some_and(|it| it.may_have_lost_rows_of(window));
             let voucher = own.or(standing_voucher(facts, window));
             let voucher = voucher.filter(|&it| !(is_in_doubt && it == Voucher::Receipt));
-            (voucher.is_some() || !self.has_denied(facts, window)).then_some((source, facts, voucher))
+            (voucher.is_some() || self.concerns(facts, window)).then_some((source, facts, voucher))
         })
     }
 }

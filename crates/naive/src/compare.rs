@@ -68,7 +68,7 @@ impl Play {
         let input = &real::rows_by_file(&real::files(state, window), &self.digests);
         let wholeness = |is_scheduled| state.input().wholeness(TABLE, real::window(window), is_scheduled);
         if wholeness(true).is_whole() {
-            let promise = Promise { told: &self.told, traits: model.traits(), window, input };
+            let promise = Promise { finals: &self.finals, told: &self.told, traits: model.traits(), window, input };
             promise.check().map_err(|why| (Kind::Promise, format!("window {window} is whole, but {why}")))?;
         }
         if model.is_left_open {
@@ -140,6 +140,10 @@ impl Play {
         }
         let is_provisional = is_provisional || self.reads_a_void_result(&read);
         agree!(Kind::Pin, real.is_provisional(), is_provisional, "whether {id} is provisional: {}", real.pin.gaps);
+        if schedule.is_some() && !is_provisional && matches!(read, Read::Rows { .. }) {
+            windows.iter().for_each(|&it| self.log.model.note_final(it));
+            self.finals.extend(windows.iter().map(|&it| (self.told.len(), it)));
+        }
 
         let (query, pinned_at) = ((real.sql.clone(), real.pin.versions.get(LOOKUP).copied()), self.log.model.tick());
         let (id, revision, is_committed, was_restored, outlived_at) = (id.clone(), real.revision, false, false, None);

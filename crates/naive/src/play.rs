@@ -59,6 +59,8 @@ pub struct Play {
     pub epoch: u64,
     now_unix_ms: i64,
     pub told: Vec<Told>,
+    /// See [`crate::promise::Promise::finals`].
+    pub finals: Vec<(Time, Window)>,
     /// What the boxes keep beside the log.
     cautions: Vec<Caution>,
     pub digests: BTreeMap<Digest, Bytes>,

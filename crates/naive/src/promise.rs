@@ -26,6 +26,8 @@ impl Told {
 
 pub struct Promise<'a> {
     pub told: &'a [Told],
+    /// The windows of final scheduled jobs, each with the number of requests before it.
+    pub finals: &'a [(Time, Window)],
     pub traits: Traits,
     pub window: Window,
     /// What would be final: each file, and its rows in the window.
@@ -84,6 +86,22 @@ impl Promise<'_> {
             || went.is_some_and(|after| self.said_since(since + after, is_dismissal))
     }
 
+    /// This window or a later one was final before that request, and the source has sent nothing of so early a time.
+    fn came_afterwards(&self, source: Source, at: Time) -> bool {
+        let made_at = self.kept().next().map(|it| it.0);
+        let is_early = |told: &Told| match &told.action {
+            Action::Receipt(it) => it.source == source && it.window <= self.window,
+            Action::Deliver(it) if it.source == source && !it.is_pushed() => it
+                .entries(told.traits)
+                .into_iter()
+                .flatten()
+                .any(|at| at <= self.window && it.bytes.rows[at] > u8::from(it.bytes.has_bad_row)),
+            _ => false,
+        };
+        self.finals.iter().any(|&(since, window)| Some(since) > made_at && since <= at && window >= self.window)
+            && !self.kept().any(|(_, it)| is_early(it))
+    }
+
     fn has_every_source(&self) -> Check {
         for (at, told) in self.told.iter().enumerate() {
             let source = match told.action {
@@ -93,7 +111,10 @@ impl Promise<'_> {
                 _ => continue,
             };
             let is_its_receipt = |it: &Told| matches!(&it.action, Action::Receipt(it) if (it.source, it.window) == (source, self.window));
-            if !self.kept().any(|(_, it)| is_its_receipt(it)) && !self.was_given_up(source) {
+            if !self.kept().any(|(_, it)| is_its_receipt(it))
+                && !self.was_given_up(source)
+                && !self.came_afterwards(source, at)
+            {
                 return Err(format!("{source:?} has fed the table since request {at}, and has sent no receipt"));
             }
         }

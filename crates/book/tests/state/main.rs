@@ -6,6 +6,7 @@ mod edges_of_results;
 mod forecasts;
 mod jobs;
 mod lost_input;
+mod new_sources;
 mod overtaken;
 mod queries;
 mod recovery;

@@ -327,8 +327,9 @@ fn a_provisional_backfill_that_looks_less_far_back_does_not_hide_the_final_resul
     let looks_back = |lookback_s| set("back", &[TABLE], nth(1), 900, lookback_s);
     let mut state = after([vouched(nth(0), 1), vouched(nth(1), 2)].concat().into_iter().chain([looks_back(900)]));
     let result = run(&mut state, "back", nth(1));
-    let source = Source::new(NodeId(1), Source::INGEST);
-    apply(&mut state, [intake(Intake::StartFeeding { source, by: Stamp::default() }), looks_back(0)]);
+    let (source, via, seen) = (Source::new(NodeId(1), Source::INGEST), NodeId(1), Position::MAX);
+    let earlier = Intake::Receipt { source, window: nth(0), via, is_pushed: true, seen, files: Vec::new() };
+    apply(&mut state, [intake(earlier), looks_back(0)]);
     assert!(run(&mut state, "back", nth(1)).is_provisional());
     assert_eq!(final_result(&state, "back", nth(1)).unwrap().id, result.id);
 }

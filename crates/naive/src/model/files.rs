@@ -130,6 +130,7 @@ impl Model {
             if !matches!(source, Source::Pusher(_)) || !self.is_claimed(file) {
                 self.hear_from(source, Some(delivery.via), delivery.is_pushed());
                 self.has_collected(source, windows.clone().rfind(has_part).unwrap_or(delivery.arrived_in()));
+                self.say(Fact::SpokeOf(source, windows.clone().find(has_part).unwrap_or(delivery.arrived_in())));
             }
 
             self.say(Fact::Came(file, delivery.name()));
@@ -346,6 +347,7 @@ impl Model {
     pub(super) fn reject(&mut self, source: Source, via: BoxId, bytes: Bytes) {
         let file = (source, bytes);
         self.hear_from(source, Some(via), false);
+        bytes.likely_windows().for_each(|it| self.say(Fact::SpokeOf(source, it)));
         if self
             .when_any(|fact| matches!(fact, Fact::Came(it, _) | Fact::Named { file: it, .. } if it == file))
             .is_none()
@@ -393,6 +395,7 @@ impl Model {
         }
         self.hear_from(source, Some(via), is_pushed);
         self.say(Fact::Receipt(source, window));
+        self.say(Fact::SpokeOf(source, window));
         if is_first {
             self.say(Fact::News(window));
         }

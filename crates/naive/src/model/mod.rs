@@ -119,6 +119,12 @@ enum Fact {
     TakenBack(Source, Window),
     /// It was stopped while others closed the windows before this one. Its last receipt until then comes first.
     Paused(Source, Option<Window>, Window),
+    /// A scheduled job for it was pinned, and lacked nothing.
+    WasFinal(Window),
+    /// The source began to feed when this window was the last to have been final.
+    CameAfter(Source, Window),
+    /// It has sent a file or a receipt of this window.
+    SpokeOf(Source, Window),
     /// It has a file, or was vouched for.
     Begun(Window),
     /// Its first file has come, or a source's first receipt.

@@ -84,7 +84,13 @@ impl Model {
             _ => None,
         });
         let own = WINDOWS.rev().find(|&it| self.has(Fact::Receipt(source, it)));
+        let has_fed = is_paused
+            || self.standing(source) == Standing::Feeding
+            || self.has(Fact::Stands(source, Standing::Feeding));
+        let since = self.when(Fact::Recovered);
+        let last_final = WINDOWS.rev().find(|&it| !has_fed && self.when(Fact::WasFinal(it)) > since);
         closed.max().into_iter().for_each(|through| self.say(Fact::Paused(source, own, through + 1)));
+        last_final.into_iter().for_each(|it| self.say(Fact::CameAfter(source, it)));
         self.say(Fact::Stands(source, Standing::Feeding));
     }
 
@@ -93,6 +99,18 @@ impl Model {
         if let Some((own, _)) = pause.filter(|&(own, end)| own < Some(window) && window < end) {
             self.say(Fact::Paused(source, own, window));
         }
+    }
+
+    pub fn note_final(&mut self, window: Window) {
+        self.say(Fact::WasFinal(window));
+    }
+
+    fn is_before_its_time(&self, source: Source, window: Window) -> bool {
+        let came_at = self.when_any(|it| matches!(it, Fact::CameAfter(it, last) if it == source && window <= last));
+        came_at > self.when(Fact::Recovered)
+            && Source::all().any(|it| self.is_owed(it) && self.has_receipt(it, window))
+            && matches!(self.standing(source), Standing::Feeding | Standing::Stopped)
+            && self.when_any(|it| matches!(it, Fact::SpokeOf(it, of) if it == source && of <= window)).is_none()
     }
 
     pub(super) fn announce(&mut self, source: Source) {
@@ -152,7 +170,9 @@ impl Model {
     /// A silent box owes only the windows that it has not answered for.
     pub(super) fn is_owed_for(&self, source: Source, window: Window) -> bool {
         let has_denied = matches!(source, Source::Spool(node) if self.has_answered_for(node, window));
-        self.is_owed(source) && !(has_denied && self.standing(source) == Standing::Presumed)
+        self.is_owed(source)
+            && !(has_denied && self.standing(source) == Standing::Presumed)
+            && !self.is_before_its_time(source, window)
     }
 
     /// The boxes without a folder that must be asked before a window is final.
