@@ -19,7 +19,11 @@ impl State {
         if unseen.is_empty() {
             return Default::default();
         }
-        let mut candidates = Vec::from_iter(self.witnesses(kept).chain(self.baselines(&newest.id).earlier));
+        let last_heard =
+            self.last_heard(name, &newest, &unseen).into_iter().filter(|&it| self.stores_outputs_of(name, it));
+        let results = Vec::from_iter(last_heard.filter_map(|it| Some(self.result(name, it)?.id.clone())));
+        let known = self.witnesses(kept).chain(self.witnesses(&results));
+        let mut candidates = Vec::from_iter(known.chain(self.baselines(&newest.id).earlier));
         candidates.retain(|(it, _)| it.has_query_of(&newest) && it.span().start < newest.span().start);
         let mut candidates =
             Vec::from_iter(candidates.into_iter().map(|(it, more)| (&doubtful_boxes(&it) | &more, it)));
@@ -42,15 +46,25 @@ impl State {
         jobs.map(|it| self.baseline(it))
     }
 
+    /// The schedule's windows in which these boxes may last have been whole. A receipt may have come before its files.
+    fn last_heard(&self, name: &str, job: &Job, boxes: &BTreeSet<NodeId>) -> BTreeSet<Window> {
+        let Some(window_s) = self.schedules.get(name).map(|it| it.schedule.window_s) else { return BTreeSet::new() };
+        let last = job.pin.reads.keys().flat_map(|table| self.input.last_receipts(table, boxes));
+        let last = last.map(|it| Window::containing(it.start_unix_s, window_s));
+        last.flat_map(|it| [it, window_after(it, -i64::from(window_s))]).collect()
+    }
+
     /// The newest result's query, on the window in which most of these boxes were whole. Its input must still be kept.
     fn further_witness(&self, newest: &Job, unseen: &BTreeSet<NodeId>) -> Option<Submission> {
         let (name, own) = newest.slot().filter(|_| newest.pin.results.is_empty() && !newest.reads_other_windows())?;
         let schedule = &self.schedules.get(name).filter(|it| it.schedule.coverage.is_some())?.schedule;
         let (window_s, tables) = (schedule.window_s, BTreeSet::from_iter(newest.pin.tables.keys().cloned()));
-        let last_heard = tables.iter().flat_map(|table| self.input.last_receipts(table, unseen));
-        let last_heard = last_heard.map(|it| Window::containing(it.start_unix_s, window_s));
-        // A box's last receipt may have come before all its files did.
-        let windows = BTreeSet::from_iter(last_heard.flat_map(|it| [it, window_after(it, -i64::from(window_s))]));
+        let is_left_to_schedule = |window: Window| match self.result(name, window) {
+            Some(result) => result.has_query_of(newest) && self.stores_outputs_of(name, window),
+            None => window >= schedule.from,
+        };
+        let mut windows = self.last_heard(name, newest, unseen);
+        windows.retain(|&it| it < own && !is_left_to_schedule(it));
         let on_window = |&window: &Window| {
             let span = window..window_after(window, window_s.into());
             // A receipt for nothing does not show which keys a box feeds.
@@ -75,7 +89,7 @@ impl State {
             let seen = (unseen & &heard).difference(&(&doubtful_boxes(&job) | &more)).count();
             (seen > 0 && !self.is_given_up(&submission.id)).then_some((seen, submission))
         };
-        windows.range(..own).filter_map(on_window).max_by_key(|it| it.0).map(|it| it.1)
+        windows.iter().filter_map(on_window).max_by_key(|it| it.0).map(|it| it.1)
     }
 
     fn is_given_up(&self, id: &str) -> bool {
