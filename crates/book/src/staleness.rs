@@ -99,9 +99,11 @@ impl State {
                     && windows.iter().any(|&it| lacks_files(self.input.window(table, it)));
                 let now = match has_expired {
                     true => self.input.content_of(table, &windows),
-                    false => {
-                        self.input.read(table, &windows, left_out, self.position).map(|it| it.read).unwrap_or_default()
-                    }
+                    false => self
+                        .input
+                        .read(table, &windows, left_out.segments, self.position)
+                        .map(|it| it.read)
+                        .unwrap_or_default(),
                 };
                 now.totals.rows > 0 && now.digest != pinned.read.digest
             }

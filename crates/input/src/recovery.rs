@@ -12,6 +12,7 @@ use xorcast_model::{Digest, NodeId, Window};
 
 use crate::effect::Effect;
 use crate::file::{FileFacts, Progress};
+use crate::listing::Part;
 use crate::shelf::hint_of_bytes;
 use crate::table::TableData;
 use crate::window::Removal;
@@ -190,8 +191,13 @@ impl TableData {
                     part.window == window && part.head.withdrawn_at.is_some() && !self.expiries.has_taken(&part)
                 });
             if (file.progress == Progress::Withdrawn && file.struck_off.contains_key(&window)) || has_lost_twin {
+                // One that is only written off was not withdrawn.
+                let is_written_off = |it: &Part| {
+                    it.head.is_written_off && it.head.withdrawn_at.is_none() && !self.expiries.has_taken(it)
+                };
                 let twins =
-                    file.live_parts(&self.expiries).filter(|it| it.window == window).map(|it| it.head.name.clone());
+                    file.parts().filter(|it| it.window == window && (self.expiries.is_live(it) || is_written_off(it)));
+                let twins = twins.map(|it| it.head.name.clone());
                 let is_owed = rules
                     .has(Rule::KeptCautions)
                     .then(|| self.sources.get(&file.source).is_some_and(|it| it.is_owed()));
