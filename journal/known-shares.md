@@ -86,7 +86,7 @@ A count says nothing of a box that every compared result lacked. That held every
 | Run the query on the dead box's last files, to learn its keys | No. A `HAVING` or a join hides keys in a part of the input |
 | **Run the query once on a whole window in which the box still delivered** | Chosen |
 
-That job is a *witness* (`book/src/witnesses.rs`), and so is an ordinary result that is kept only because it had such a box. It needs the window's input, so a box that has been dead for longer than the retention still holds all keys.
+That job is a *precedent* (`book/src/precedents.rs`), and so is an ordinary result that is kept only because it had such a box. It needs the window's input, so a box that has been dead for longer than the retention still holds all keys.
 Nothing that the grid has then says which keys it fed.
 
 ## A lower bound clears nothing

@@ -20,14 +20,14 @@ const WINDOWS_SEARCHED_MAX: usize = 700;
 pub struct Baselines {
     #[n(0)]
     pub given_up: BTreeSet<NodeId>,
-    /// The results just before, the last whole one, the peaks and the witnesses. Their boxes include those that have become
+    /// The results just before, the last whole one, the peaks and the precedents. Their boxes include those that have become
     /// sources since.
     #[n(1)]
     pub earlier: Vec<(Job, BTreeSet<NodeId>)>,
     /// By job, the rows behind its own window, if they can still be told from those of a lookback.
     #[cbor(n(2), default)]
     pub own_rows: BTreeMap<String, Option<u64>>,
-    /// Those of `earlier` that are there only as peaks or witnesses. One may be of this window or a later one.
+    /// Those of `earlier` that are there only as peaks or precedents. One may be of this window or a later one.
     #[cbor(n(3), default)]
     pub lasting: BTreeSet<String>,
     /// Some earlier result may have a higher count than all of these, and than `highest`.
@@ -98,7 +98,7 @@ impl State {
         earlier.retain(|it| it.windows.last().copied() >= from);
         let mut earlier = Vec::from_iter(earlier.into_iter().map(|it| self.baseline(it)));
         // An operator who accepts the counts does not speak for boxes that are away, so these may be from before that.
-        for (job, unseen) in self.witnesses(self.witnesses_of(name)).filter(|_| may_lack_boxes) {
+        for (job, unseen) in self.precedents(self.precedents_of(name)).filter(|_| may_lack_boxes) {
             if job.committed().is_some() && job.span().start < window && earlier.iter().all(|it| it.0.id != job.id) {
                 own_rows.entry(job.id.clone()).or_insert_with(|| self.own_rows(&job));
                 lasting.insert(job.id.clone());

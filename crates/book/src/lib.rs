@@ -38,6 +38,7 @@ mod normal;
 mod objects;
 mod packed;
 mod pins;
+mod precedents;
 mod queries;
 mod ranges;
 mod recovery;
@@ -59,7 +60,6 @@ mod troubles;
 mod unconfirmed;
 mod volumes;
 mod with_files;
-mod witnesses;
 mod yardsticks;
 
 pub use alert::{Alert, RECEIVERS, WARNINGS};

@@ -9,8 +9,8 @@ use xorcast_input::{Position, Rule, Stamp};
 use xorcast_model::{Object, Window};
 
 use crate::command::Verdict;
+use crate::precedents::PRECEDENTS_MAX;
 use crate::series::Series;
-use crate::witnesses::WITNESSES_MAX;
 use crate::{Applied, BASELINE_WINDOWS, Coverage, Job, Owner, Refusal, State, Submission, is_query_id};
 
 /// Every one is read for a result's shares.
@@ -38,8 +38,8 @@ pub struct Normal {
     #[n(4)]
     pub highest: Option<Object>,
     /// Jobs by the present query that had the boxes which the newest result lacks.
-    #[cbor(n(5), default)]
-    pub witnesses: Vec<String>,
+    #[n(5)]
+    pub precedents: Option<Vec<String>>,
 }
 
 /// A result that has a higher count than the others, for some key or in all.
@@ -74,8 +74,8 @@ pub struct Examination {
     pub outcome: Normal,
     /// The peaks so far, and the results to examine. Their jobs say where the outputs are.
     pub results: Vec<(Peak, Job)>,
-    /// To be submitted, and added to the witnesses.
-    pub further_witness: Option<Submission>,
+    /// To be submitted, and added to the precedents.
+    pub further_precedent: Option<Submission>,
     /// What it leads to instead, but for `highest`, if some of those counts turn out to be wrong.
     pub after_correction: Normal,
     /// The same, if they are lost or of other columns.
@@ -100,8 +100,8 @@ impl Series {
         };
         normal.examined_to <= self.feed_entries
             && normal.peaks.iter().all(is_known)
-            && normal.witnesses.len() <= WITNESSES_MAX
-            && !normal.witnesses.iter().any(|it| is_query_id(it))
+            && normal.precedents.iter().flatten().count() <= PRECEDENTS_MAX
+            && !normal.precedents.iter().flatten().any(|it| is_query_id(it))
     }
 }
 
@@ -113,7 +113,7 @@ impl State {
         let Some(series) = self.series.get(name).filter(|_| self.schedules.contains_key(name)) else {
             return Err(Refusal::Invalid(format!("there is no schedule {name:?}")));
         };
-        let Normal { highest, witnesses, .. } = series.normal.clone().unwrap_or_default();
+        let Normal { highest, precedents, .. } = series.normal.clone().unwrap_or_default();
         let mut normal = match change {
             NormalChange::Examined(normal) if normal.from == self.accepted_from(name) && series.fits(&normal) => normal,
             NormalChange::Examined(_) => return Ok(Applied::Unchanged),
@@ -124,7 +124,7 @@ impl State {
                 let since = entries.take_while(|(_, entry)| first.is_some_and(|first| entry.at >= first)).count();
                 let examined_to = series.feed_entries - since;
                 self.record(by, format!("accepted the counts of schedule {name:?} from window {from} on"));
-                Normal { from: Some(from), examined_to, witnesses, ..Normal::default() }
+                Normal { from: Some(from), examined_to, precedents, ..Normal::default() }
             }
         };
         // Repair may have moved it since the examination began.
@@ -157,8 +157,8 @@ impl State {
         Some(earlier != *new)
     }
 
-    pub(crate) fn witnesses_of(&self, name: &str) -> &[String] {
-        self.judged_series(name).and_then(|it| it.normal.as_ref()).map_or(&[], |it| &it.witnesses)
+    pub(crate) fn precedents_of(&self, name: &str) -> &[String] {
+        self.judged_series(name).and_then(|it| it.normal.as_ref()?.precedents.as_deref()).unwrap_or_default()
     }
 
     pub fn accepted_from(&self, name: &str) -> Option<Window> {
@@ -180,8 +180,8 @@ impl State {
     pub fn examination(&self, name: &str) -> Option<Examination> {
         let series = self.judged_series(name)?;
         let mut outcome = self.sound_normal(name, series);
-        let further_witness;
-        (outcome.witnesses, further_witness) = self.choose_witnesses(name, &outcome.witnesses);
+        let (precedents, further_precedent) = self.choose_precedents(name, self.precedents_of(name));
+        outcome.precedents = Some(precedents).filter(|it| !it.is_empty());
         // What was wrong may have hidden lower counts. What is lost can be found again only in results that are kept.
         let examined_to = outcome.examined_to.min(series.feed_entries.saturating_sub(REEXAMINED_ENTRIES));
         let after_correction = Normal { examined_to, ..outcome.clone() };
@@ -196,7 +196,7 @@ impl State {
         let with_job = |peak: Peak| (peak, self.with_stored_place(self.jobs.at(peak.job).into_owned()));
         let results = std::mem::take(&mut outcome.peaks).into_iter().chain(new).map(with_job).collect();
         let coverage = self.schedules.get(name)?.schedule.coverage.clone();
-        Some(Examination { coverage, outcome, results, further_witness, after_correction, after_loss })
+        Some(Examination { coverage, outcome, results, further_precedent, after_correction, after_loss })
     }
 
     /// Without the peaks that have turned out to be wrong. They may have hidden lower ones, which must be found again.
@@ -280,7 +280,7 @@ impl State {
     /// Those whose outputs later results may yet be compared with.
     pub(crate) fn peak_windows(&self, name: &str) -> Vec<Window> {
         let peaks = self.judged_series(name).and_then(|it| it.normal.as_ref()).into_iter().flat_map(|it| &it.peaks);
-        let witnesses = self.witnesses_of(name).iter().filter_map(|id| Some(self.jobs.get(id)?.slot()?.1));
-        peaks.filter_map(|peak| self.window_of(peak)).chain(witnesses).collect()
+        let precedents = self.precedents_of(name).iter().filter_map(|id| Some(self.jobs.get(id)?.slot()?.1));
+        peaks.filter_map(|peak| self.window_of(peak)).chain(precedents).collect()
     }
 }

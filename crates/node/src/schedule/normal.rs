@@ -59,12 +59,12 @@ impl Node {
     async fn examine(&self, lead: &Leadership, schedule: String) -> Result<()> {
         let name = schedule.clone();
         let Some(mut examination) = lead.study(move |it| it.examination(&name)).await else { return Ok(()) };
-        let further_witness = examination.further_witness.take();
+        let further_precedent = examination.further_precedent.take();
         let mut outcome = self.compare_with_peaks(examination).await?;
-        if let Some(submission) = further_witness {
+        if let Some(submission) = further_precedent {
             let submission = Submission { engine: STAGE_SEMANTICS, by: self.stamp(SCHEDULER), ..submission };
             match self.propose_job(&submission).await {
-                Ok(_) => outcome.witnesses.push(submission.id),
+                Ok(_) => outcome.precedents.get_or_insert_default().push(submission.id),
                 Err(error) => tracing::debug!(schedule, %error, "cannot count an earlier window"),
             }
         }

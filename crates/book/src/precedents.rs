@@ -9,11 +9,11 @@ use crate::shares::doubtful_boxes;
 use crate::{Baseline, Job, JobState, State, Submission, window_after};
 
 /// Every one is read for a result's shares.
-pub(crate) const WITNESSES_MAX: usize = 8;
+pub(crate) const PRECEDENTS_MAX: usize = 8;
 
 impl State {
     /// The IDs of the jobs to keep. And the job to add, without its stamp, if these leave a box unseen.
-    pub(crate) fn choose_witnesses(&self, name: &str, kept: &[String]) -> (Vec<String>, Option<Submission>) {
+    pub(crate) fn choose_precedents(&self, name: &str, kept: &[String]) -> (Vec<String>, Option<Submission>) {
         let Some(newest) = self.results(name, None, false, 1).pop() else { return Default::default() };
         let mut unseen = &doubtful_boxes(&newest) | &newest.pin.given_up;
         if unseen.is_empty() {
@@ -22,25 +22,25 @@ impl State {
         let last_heard =
             self.last_heard(name, &newest, &unseen).into_iter().filter(|&it| self.stores_outputs_of(name, it));
         let results = Vec::from_iter(last_heard.filter_map(|it| Some(self.result(name, it)?.id.clone())));
-        let known = self.witnesses(kept).chain(self.witnesses(&results));
+        let known = self.precedents(kept).chain(self.precedents(&results));
         let mut candidates = Vec::from_iter(known.chain(self.baselines(&newest.id).earlier));
         candidates.retain(|(it, _)| it.has_query_of(&newest) && it.span().start < newest.span().start);
         let mut candidates =
             Vec::from_iter(candidates.into_iter().map(|(it, more)| (&doubtful_boxes(&it) | &more, it)));
         let mut chosen = Vec::new();
-        while chosen.len() < WITNESSES_MAX {
+        while chosen.len() < PRECEDENTS_MAX {
             candidates.retain(|(lacking, _)| !unseen.is_subset(lacking));
             let best = candidates.iter().min_by_key(|(lacking, _)| lacking.intersection(&unseen).count());
             let Some((lacking, job)) = best else { break };
             unseen = &unseen & lacking;
             chosen.push(job.id.clone());
         }
-        let further = self.further_witness(&newest, &unseen).filter(|_| chosen.len() < WITNESSES_MAX);
+        let further = self.further_precedent(&newest, &unseen).filter(|_| chosen.len() < PRECEDENTS_MAX);
         (chosen, further)
     }
 
     /// Those of these jobs that are sound, and have committed or yet may.
-    pub(crate) fn witnesses(&self, ids: &[String]) -> impl Iterator<Item = Baseline> {
+    pub(crate) fn precedents(&self, ids: &[String]) -> impl Iterator<Item = Baseline> {
         let jobs = ids.iter().filter_map(|id| self.job(id));
         let jobs = jobs.filter(|it| !it.since_pin.has_withdrawn_input && (it.is_running() || it.committed().is_some()));
         jobs.map(|it| self.baseline(it))
@@ -55,7 +55,7 @@ impl State {
     }
 
     /// The newest result's query, on the window in which most of these boxes were whole. Its input must still be kept.
-    fn further_witness(&self, newest: &Job, unseen: &BTreeSet<NodeId>) -> Option<Submission> {
+    fn further_precedent(&self, newest: &Job, unseen: &BTreeSet<NodeId>) -> Option<Submission> {
         let (name, own) = newest.slot().filter(|_| newest.pin.results.is_empty() && !newest.reads_other_windows())?;
         let schedule = &self.schedules.get(name).filter(|it| it.schedule.coverage.is_some())?.schedule;
         let (window_s, tables) = (schedule.window_s, BTreeSet::from_iter(newest.pin.tables.keys().cloned()));
