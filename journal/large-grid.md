@@ -83,3 +83,8 @@ With the leader spared, the longest step is the one before the pin: the last fil
 The wait for files that are being stored did not prevent that job. Why not is not known. Meanwhile one segment was called poor. So was another for 9 s of the first round, when no box was faulty.
 
 Next, in order: keep a new leader from pinning without files that are on their way, or let the final job go beside the provisional one. Shrink the listings, and the three trips of the rows that cross. Field links and the storm have not been run.
+
+## The fourth question
+
+The final job now goes beside a provisional one, a box that is busy delivering is waited for, and a stalled segment's rows are not rebuilt at once. The leader logs which boxes were last.
+The simulator neither holds 80 segments of this load nor showed the 13.2 s. On the same 40 machines: what does a struck leader cost now, and which boxes and steps hold up the pin?
