@@ -75,11 +75,10 @@ fn main() -> ExitCode {
     }
     let counts = passed.into_iter().flatten().into_grouping_map().sum();
     counts.iter().sorted().for_each(|(what, count)| println!("{count:9}  {what}"));
-    failures
-        .iter()
-        .map(|it| it.kind)
-        .dedup_with_count()
-        .for_each(|(count, kind)| println!("{count:9}  failed: {kind:?}"));
+    for alike in failures.chunk_by(|one, other| one.kind == other.kind) {
+        let seeds = alike.iter().take(SHRUNK_MAX).map(|it| it.seed).join(" ");
+        println!("{:9}  failed: {:?}, such as {seeds}", alike.len(), alike[0].kind);
+    }
     println!("{seeds} histories, {} failed, in {} s", failures.len(), began.elapsed().as_secs());
     if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

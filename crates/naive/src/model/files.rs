@@ -319,7 +319,8 @@ impl Model {
         if first.is_none() {
             let present = self.defined_at();
             self.end(End::Withdrawn, |it| it.file == file && it.is_by_time && it.reading != (present, present));
-            let is_kept = |it| self.when(Fact::Kept(file, it)) > self.when(Fact::Emptied(it));
+            let flawed_at = self.when(Fact::FoundFlawed(file));
+            let is_kept = |it| self.when(Fact::Kept(file, it)) > self.when(Fact::Emptied(it)).max(flawed_at);
             if self.is_flawed(file) && !is_flawed && WINDOWS.into_iter().any(is_kept) {
                 self.say(Fact::Mended(file));
             }

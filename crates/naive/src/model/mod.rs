@@ -194,6 +194,8 @@ pub struct Model {
     pub given_up: Vec<Listing>,
     /// Each with the time at which its history began.
     thinned_in_lost_histories: Vec<(Time, Window)>,
+    /// Listings by their start, each with the time during which a history that was given up was without it.
+    absent_from_lost_histories: Vec<(Time, std::ops::RangeInclusive<Time>)>,
 }
 
 /// When a fact of that pattern was last stated of this table, with what the pattern gives.

@@ -209,8 +209,11 @@ impl Model {
     }
 
     pub(super) fn write_off(&mut self, segment: u16, window: Window, seen: Time) {
+        let unseen =
+            Vec::from_iter(self.absent_from_lost_histories.iter().filter(|it| it.1.contains(&seen)).map(|it| it.0));
+        let was_seen = |it: &Listing| it.from <= seen && !unseen.contains(&it.from);
         let is_lost =
-            |it: &Listing| it.window == window && segment_of(it.via) == segment && it.rows > 0 && it.from <= seen;
+            |it: &Listing| it.window == window && segment_of(it.via) == segment && it.rows > 0 && was_seen(it);
         for file in Vec::from_iter(self.live().filter(|it| is_lost(it)).map(|it| it.file)) {
             self.say(Fact::StruckOff(file, window));
             self.say(Fact::WroteOff(window));

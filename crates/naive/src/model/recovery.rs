@@ -19,6 +19,8 @@ impl Model {
         self.thinned_in_lost_histories.extend(
             facts.iter().filter_map(|&it| if let Fact::Thinned(window) = it { Some((since, window)) } else { None }),
         );
+        let ended = lost.listings.iter().filter_map(|it| Some((it.from, it.end?.0..=lost.now)));
+        self.absent_from_lost_histories.extend(ended.chain(lost.absent_from_lost_histories.iter().cloned()));
         for action in requests {
             match *action {
                 Action::StartFeeding(source) => self.announce(source),

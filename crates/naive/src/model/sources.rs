@@ -283,11 +283,11 @@ impl Model {
         self.say(Fact::Defined(traits));
     }
 
-    /// The next table of this name starts with the sources that are owed. Its spools call the roll anew.
+    /// The next table of this name starts with the sources that are owed, and knows which folders are archives. Its spools call the roll anew.
     pub(super) fn drop_table(&mut self) {
         for source in Source::all() {
             match self.standing(source) {
-                Standing::Undecided => {}
+                Standing::Undecided | Standing::Archive => {}
                 Standing::Feeding if self.collects(source) || self.has_sent_a_receipt(source) => {
                     self.say(Fact::Collects(source))
                 }
