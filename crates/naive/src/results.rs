@@ -52,7 +52,18 @@ impl Job {
     }
 
     fn holdings(&self, model: &Model) -> Vec<Listing> {
-        self.windows().into_iter().flat_map(|window| model.holdings(window)).filter(|it| self.would_read(it)).collect()
+        let all = self.windows().into_iter().flat_map(|window| model.holdings(window));
+        let mut held = Vec::from_iter(all.filter(|it| self.would_read(it)));
+        // The file that it left out may have gone in a recovery, and come again.
+        if let Read::Rows { table, skipped: Some(then), .. } = &self.read
+            && *table == model.table
+            && model.listings.iter().all(|it| it.from != then.from)
+            && self.differs_from(&held)
+            && let Some(again) = held.iter().position(|it| Listing::content([it].into_iter()) == Listing::content([then].into_iter()))
+        {
+            held.remove(again);
+        }
+        held
     }
 
     fn differs_from(&self, now: &[Listing]) -> bool {
