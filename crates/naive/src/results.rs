@@ -59,7 +59,8 @@ impl Job {
             && *table == model.table
             && model.listings.iter().all(|it| it.from != then.from)
             && self.differs_from(&held)
-            && let Some(again) = held.iter().position(|it| Listing::content([it].into_iter()) == Listing::content([then].into_iter()))
+            && let Some(again) =
+                held.iter().position(|it| Listing::content([it].into_iter()) == Listing::content([then].into_iter()))
         {
             held.remove(again);
         }

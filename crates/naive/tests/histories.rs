@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use xorcast_input::Rules;
 use xorcast_naive::rows::{self, Rule};
-use xorcast_naive::{loads, play_seed};
+use xorcast_naive::{Kind, loads, play_seed};
 
 const SEEDS: u64 = 8_000;
 
@@ -18,6 +18,44 @@ fn the_state_agrees_with_the_model_and_keeps_its_promise() {
     }
     let ended_early = counts.iter().filter(|counts| counts.contains_key(xorcast_naive::ENDED_EARLY)).count();
     assert!(ended_early as f64 <= SEEDS as f64 * xorcast_naive::ENDED_EARLY_SHARE_MAX, "{ended_early} ended early");
+}
+
+fn failures<const N: usize>(seeds: [u64; N]) -> [Option<Kind>; N] {
+    seeds.map(|seed| play_seed(seed).err().map(|it| it.kind))
+}
+
+#[test]
+fn a_recovery_does_not_withdraw_a_file_that_was_only_written_off() {
+    assert_eq!(failures([74_016_284]), [None]);
+}
+
+#[test]
+fn a_left_out_file_is_not_subtracted_from_a_later_table() {
+    assert_eq!(failures([74_050_106, 74_062_288]), [None; 2]);
+}
+
+/// The recovery lost both a new key and a later withdrawal, and the withdrawal was handed in first.
+#[test]
+fn known_issue_a_recovery_can_leave_a_copy_of_withdrawn_bytes_out_of_doubt() {
+    assert_eq!(failures([74_012_145]), [Some(Kind::Wholeness)]);
+}
+
+/// It was filled again without a file that came after its result. That result stays outdated, and `doctor` does not name it.
+#[test]
+fn known_issue_a_window_that_is_refilled_short_can_keep_an_outdated_result() {
+    assert_eq!(failures([74_044_709, 74_054_357, 74_073_183, 74_079_362]), [Some(Kind::Progress); 4]);
+}
+
+/// After an expiry and a write-off, or once a file that the job left out has been read again or doubted, and taken out.
+#[test]
+fn known_issue_a_result_can_be_called_outdated_though_it_has_all_rows() {
+    assert_eq!(failures([74_028_711, 74_038_371, 74_062_943, 74_083_217, 74_090_466]), [Some(Kind::Current); 5]);
+    assert_eq!(failures([74_094_286]), [Some(Kind::Withdrawn)]);
+}
+
+#[test]
+fn known_issue_a_file_that_comes_back_after_a_recovery_can_await_a_receipt_that_it_has() {
+    assert_eq!(failures([74_027_457]), [Some(Kind::Wholeness)]);
 }
 
 #[test]
