@@ -79,10 +79,13 @@ With NULL shares, `WHERE missing_share < 0.1` dropped all of an island's history
 A page now carries the very column that a job would read, and an island's own result its live shares. That costs a segment up to 13 more outputs for each page, so it is done only if some chain's SQL names the column.
 To estimate the shares from the pages alone would cost nothing, but the island would then sift other rows than the grid.
 
-## What still holds too much
+A live share can also be just a lower bound: if no result that it is compared with was whole, or if earlier SQL counted more. With `--max-missing 0.5` an island cleared a key whose count had gone from 18 to 8 and, by new SQL, to 6.
+Such a share now counts as unknown for a warning, as [the grid's does](known-shares.md#a-lower-bound-clears-nothing).
 
-Without `--expected`, the keys' highest counts must lie in eight results. Twelve feeders that each once had one reading more were enough to hold four whole ones for good.
-A bound on what was forgotten would mend that, but the largest forgotten lead is none, since small ones add up. It is open.
+## What held too much
+
+Without `--expected`, the keys' highest counts had to lie in eight results. Twelve feeders that each once had one reading more were enough to hold four whole ones for good.
+A bound on what was forgotten would mend that, but the largest forgotten lead is none, since small ones add up. The dropped counts are [now stored](known-shares.md#counts-that-vary).
 
 ## What it cannot see
 

@@ -65,6 +65,7 @@ SQL = {
     "stations": "CREATE TABLE stations (ts TIMESTAMP, name VARCHAR, temp INTEGER, PRIMARY KEY (name, ts))"
     f" WITH (window_seconds = {WINDOW_S})",
     "pooled": "SELECT feeder, max(kw + temp) AS kw FROM results.load, stations WHERE ts = window_end() GROUP BY 1 HAVING max(kw + temp) > 10",
+    "tolerant": "SELECT feeder, sum(kw) > 7 AS is_over, sum(kw) AS n FROM readings GROUP BY 1",
     "both": "SELECT feeder, sum(kw) + coalesce((SELECT sum(kw) FROM solar), 0) > 10 AS is_over, count(kw) AS n FROM readings GROUP BY 1",
     "direct": "SELECT feeder, sum(kw) > 10 AS is_over, count(kw) AS n FROM readings GROUP BY 1",
 }
@@ -666,6 +667,30 @@ class Warnings(unittest.TestCase):
 
         eventually(is_held)
         eventually(lambda: at_alertmanager() == [("pooled", own)])
+
+    def test_an_island_clears_nothing_by_a_share_that_may_be_too_low(self) -> None:
+        own = WEST if leader() < 6 else NORTH
+        options = "--when is_over --key feeder --count n --max-missing 0.5"
+        loads[own] = OVER
+        self.set_alert("tolerant", options)
+        eventually(lambda: ("tolerant", own) in at_alertmanager())
+        # The load stands for the count: 18, then 8 by new SQL, then 6. That lacks a quarter of 8, and two thirds of 18.
+        loads[own] = [4, 4]
+        time.sleep(3 * WINDOW_S)
+        (ROOT / "sorted.sql").write_text(SQL["tolerant"] + " ORDER BY 1")
+        xorcast(f"schedule set --name tolerant --sql sorted.sql --grace 1 {options}")
+        time.sleep(3 * WINDOW_S)
+        self.isolate(own)
+        loads[own] = [3, 3]
+        fallen = last_closed() + 4 * WINDOW_S
+
+        def has_judged() -> bool:
+            found = listed(f"--node {node(FEEDERS[own])['name']}")
+            alert = next(it for it in found["alerts"] if it["schedule"] == "tolerant")
+            return bool(found["island"] and (alert["window"] or "") > iso(fallen))
+
+        eventually(has_judged)
+        self.assertEqual(at_alertmanager(), [("tolerant", own)])
 
     def test_other_boxes_send_over_tls_for_a_leader_that_is_barred(self) -> None:
         make_certificates()

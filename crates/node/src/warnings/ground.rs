@@ -150,7 +150,7 @@ impl Ground {
     pub async fn shares(&self, node: &Node, coverage: &Coverage) -> Result<Shares> {
         let lead = match self {
             Self::Committed(lead, ..) => lead,
-            Self::Live(made) => return Ok(made.sheet.shares.clone()),
+            Self::Live(made) => return Ok(live_shares(node, made, coverage)),
             Self::Kept(..) => return Ok(Shares::new()),
         };
         let (job, id) = (self.job().await?, self.name());
@@ -331,6 +331,16 @@ fn committed_account(state: &State, lead: &Leadership, job: &Job, input: Option<
         forecasts,
         input,
     })
+}
+
+/// Like a committed result's, each is the most that its key may lack.
+fn live_shares(node: &Node, made: &Made, coverage: &Coverage) -> Shares {
+    let briefing = node.live.briefing();
+    let usual = briefing.usual.get(&made.schedule).filter(|_| coverage.expected.is_none());
+    let at_most = |(key, share): (&String, &Option<f64>)| {
+        (key.clone(), share.filter(|&share| share == 1.0 || !usual.is_some_and(|it| it.may_be_too_low(key))))
+    };
+    made.sheet.shares.iter().map(at_most).collect()
 }
 
 /// Nothing says whether a live result has all of a table's readings.
