@@ -72,10 +72,14 @@ pub fn obey_found(parts: &Parts, key: u64) -> Result<(), NoAnswer> {
 }
 
 /// Returns once the log has a leader that is not halted. One election may fail, so it gives the word again until then.
-pub async fn force(context: &Context, deadline: Instant) -> Result<()> {
-    let mut leader = context.last_leader.subscribe();
+/// It gives the first only while that `is_wanted`.
+pub async fn force(context: &Context, is_wanted: impl Fn() -> bool, deadline: Instant) -> Result<()> {
+    let (mut leader, mut has_begun) = (context.last_leader.subscribe(), false);
     loop {
         let (reports, grid) = (survey_all(context).await, context.link.grid());
+        if !has_begun && !is_wanted() {
+            return Err(Error::Unavailable("nothing was changed: nobody waits for the recovery any more".into()));
+        }
         let leaders = reports.iter().filter_map(|(&node, report)| report.own_leadership(node));
         let plan = match leaders.max_by_key(|info| info.applied) {
             Some(leader) if leader.halted_by.is_none() => return Ok(()),
@@ -85,6 +89,7 @@ pub async fn force(context: &Context, deadline: Instant) -> Result<()> {
         if Instant::now() >= deadline {
             return Err(Error::Unavailable(match plan {
                 Ok(_) => "no leader could be elected in time".into(),
+                Err(obstacle) if has_begun => format!("it has begun, but is stuck: {}", obstacle.describe(&grid)),
                 Err(Obstacle::TooFewBoxes { heard, needed }) => format!(
                     "nothing was changed: only {heard} boxes answer, and {needed} must, if only with empty disks. Revoke any \
                      that are gone for good"
@@ -100,6 +105,7 @@ pub async fn force(context: &Context, deadline: Instant) -> Result<()> {
             reports.values().map(|report| report.last.max(report.witnessed).map_or(0, |it| it.leader_id.term));
         let terms = entries.map(term::last_in_epoch_of).chain(reports.values().map(|report| report.term));
         let after_term = terms.max().unwrap_or_default();
+        has_begun = true;
         _ = context.call::<()>(chosen, Class::Control, &Request::Force { after_term, nomination }).await;
         let serves = leader.wait_for(|info| {
             info.as_ref().is_some_and(|it| it.obstacle().is_none() && it.applied.leader_id.term > after_term)

@@ -247,7 +247,12 @@ impl ReplicatedLog {
     /// needs only a majority of the voters, and wiped ones count. It returns once that log has a leader, which serves
     /// when it has taken back the jobs that witnesses hold. This does nothing while the log serves.
     pub async fn force_recovery(&self, deadline: Instant) -> Result<()> {
-        founding::force(&self.context, deadline).await
+        self.force_recovery_if(|| true, deadline).await
+    }
+
+    /// The same, unless it has ceased to be wanted by the time that enough boxes answer.
+    pub async fn force_recovery_if(&self, is_wanted: impl Fn() -> bool, deadline: Instant) -> Result<()> {
+        founding::force(&self.context, is_wanted, deadline).await
     }
 
     /// Asks again, whoever leads, until there is an answer.

@@ -31,10 +31,10 @@ impl Node {
     /// recovery that has much to take back goes on after this has returned, and the status says so.
     pub async fn recover(&self, who: &str) -> Result<()> {
         let (node, by, (done, outcome)) = (self.clone(), self.stamp(who), oneshot::channel());
-        // The audit log gets its note even if the caller leaves.
+        // A caller who has left may have been told that nothing was changed. Once it has begun, it goes on to its note.
         self.spawn(async move {
-            if let Err(error) = node.catalog.force_recovery(node.deadline()).await {
-                _ = done.send(Err(error.into()));
+            if let Err(error) = node.catalog.force_recovery_if(|| !done.is_closed(), node.deadline()).await {
+                _ = done.send(Err(xorcast_catalog::Error::from(error).into()));
                 return;
             }
             let (note, mut done) = (Command::Note { what: "asked for a forced recovery".into(), by }, Some(done));

@@ -233,8 +233,7 @@ async fn found(State(api): State<Api>, Params(params): Params<FoundParams>) -> R
 }
 
 async fn recover(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Result<Json<()>> {
-    let node = api.node.clone();
-    api.node.to_the_end(async move { node.recover(&caller.0).await }).await.map(Json)
+    api.node.recover(&caller.0).await.map(Json)
 }
 
 async fn tables(State(api): State<Api>) -> Result<Json<Vec<api::Table>>> {

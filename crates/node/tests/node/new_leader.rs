@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use xorcast_model::{Grid, NodeId};
 use xorcast_net::Service;
 use xorcast_node::api::JobState;
@@ -142,4 +142,16 @@ async fn a_new_leader_surveys_once_the_job_that_it_found_has_committed() {
     site.job(0, "", 30).await;
     sleep(Duration::from_secs(2)).await;
     assert!(site.nodes[leader(&site)].metrics().await.unwrap().contains("xorcast_copies_confirmed 1"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_that_nobody_waits_for_any_more_does_not_begin() {
+    let site = Site::small().await;
+    site.network.grid().nodes().for_each(|node| site.network.cut(node));
+    sleep(Duration::from_secs(3)).await;
+    assert!(timeout(Duration::from_secs(2), site.nodes[0].recover("test")).await.is_err());
+    site.network.grid().nodes().for_each(|node| site.network.heal(node));
+    sleep(Duration::from_secs(15)).await;
+    let audit = site.nodes[0].audit(None, 10).await.unwrap();
+    assert!(site.nodes[0].catalog.epoch() == 0 && audit.iter().all(|it| !it.what.contains("recovery")), "{audit:?}");
 }
