@@ -1,6 +1,8 @@
 //! The leader's figures lack the files of a segment that it finds badly joined to the others. It tells that segment, which is
 //! then *set apart*: an island by itself, though it may still hear of the log. An island's coordinator tells all its boxes
 //! to *pass over* such a segment, so that they agree on who coordinates whom.
+//!
+//! That word has to cross the bad uplink, and so do the questions that lead to it. So a box that has readers judges for itself too.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -9,7 +11,7 @@ use futures::StreamExt;
 use minicbor::{Decode, Encode};
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_model::{NodeId, SegmentId, cbor};
-use xorcast_net::Service;
+use xorcast_net::{Lateness, Service};
 
 use crate::Live;
 use crate::calls::Request;
@@ -17,6 +19,8 @@ use crate::calls::Request;
 const TELLING_INTERVAL: Duration = Duration::from_secs(1);
 /// Most tellings may be lost, and the leader now and then tries the segment anew.
 const APART_FOR: Duration = Duration::from_secs(30);
+/// In a row. They take longer than a segment stalls, or than a cut takes to show.
+const FAILED_TRIALS_MIN: u32 = 4;
 
 #[derive(Encode, Decode)]
 struct SetApart {
@@ -45,6 +49,10 @@ pub(crate) fn serve(live: &Live) {
         if !live.is_set_apart.send_replace(true) {
             tracing::info!("this box's segment is badly joined to the others, so it gives live results of its own");
         }
+        // Shards that went across the uplink would hold up its offers, and be out of its island's reach.
+        let grid = live.link.grid();
+        let far = grid.nodes().filter(|&node| !live.is_near(node) && live.is_apart());
+        far.for_each(|node| live.link.note_late(node, Lateness::Costly));
         if is_for_segment {
             live.ask_all(&live.neighbours(), &SetApart { is_for_segment: false }, TELLING_INTERVAL).count().await;
         }
@@ -52,8 +60,34 @@ pub(crate) fn serve(live: &Live) {
 }
 
 impl Live {
-    /// The coordinator's side. Never returns.
+    /// Never returns.
     pub async fn set_apart(&self, poor_segments: impl Fn() -> BTreeSet<SegmentId>) {
+        tokio::join!(biased; self.tell_poor_segments(poor_segments), self.try_own_uplink());
+    }
+
+    /// Only while somebody reads here, and polls go unanswered.
+    async fn try_own_uplink(&self) {
+        let mut failed = 0;
+        loop {
+            self.desk.until_read().await;
+            let pause = sleep(TELLING_INTERVAL);
+            let is_beside_leader = self.catalog.leader().borrow().is_some_and(|it| self.is_near(it));
+            let is_in_doubt = !is_beside_leader && (failed > 0 || self.link.has_had_unanswered());
+            match if is_in_doubt { self.link.fails_only_afar().await } else { Some(false) } {
+                Some(true) if failed + 1 >= FAILED_TRIALS_MIN => {
+                    let request = SetApart { is_for_segment: false };
+                    self.ask_all(&self.neighbours(), &request, TELLING_INTERVAL).count().await;
+                }
+                Some(true) => failed += 1,
+                Some(false) => failed = 0,
+                None => {}
+            }
+            pause.await;
+        }
+    }
+
+    /// The coordinator's side.
+    async fn tell_poor_segments(&self, poor_segments: impl Fn() -> BTreeSet<SegmentId>) {
         loop {
             let (grid, pause, poor) = (self.link.grid(), sleep(TELLING_INTERVAL), poor_segments());
             // Most frames are lost on the way, and any box that hears of it tells its neighbours.

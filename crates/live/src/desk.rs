@@ -94,6 +94,8 @@ impl Request for WhichInput {
 pub(crate) struct Desk {
     /// `None` unless this box coordinates.
     counter: watch::Sender<Option<Counter>>,
+    /// When a reader last asked this box.
+    read_at: watch::Sender<Option<Instant>>,
     inputs: Mutex<VecDeque<(String, Compressed)>>,
     /// One fetch at a time, so that many readers of a box cost the air of one.
     fetched: tokio::sync::Mutex<VecDeque<(Instant, Question, Figures)>>,
@@ -112,6 +114,10 @@ struct Asked {
 }
 
 impl Desk {
+    pub async fn until_read(&self) {
+        _ = self.read_at.subscribe().wait_for(|at| at.is_some_and(|at| at.elapsed() < INTEREST_LASTS)).await;
+    }
+
     pub fn forget_unused(&self) {
         if let Ok(mut fetched) = self.fetched.try_lock() {
             fetched.retain(|(at, ..)| at.elapsed() < INTEREST_LASTS);
@@ -252,6 +258,7 @@ impl Live {
     ) -> Result<Figures, NoFigures> {
         let (began, limit) = (Instant::now(), wait.max(FIRST_WAIT) + TRANSFER_WAIT_MAX.mul_f64(self.link.slowness()));
         loop {
+            self.desk.read_at.send_replace(Some(Instant::now()));
             let wait_ms = wait.saturating_sub(began.elapsed()).as_millis() as u64;
             let ask = Ask { question: question.clone(), after: after.clone(), wait_ms, forwards: 0, has: None };
             match timeout_at(began + limit, self.fetch(ask)).await.map_err(|_| NoFigures::NoCoordinator)? {
@@ -265,7 +272,14 @@ impl Live {
 
     async fn fetch(&self, ask: Ask) -> Answer {
         let coordinator = self.coordinator();
-        let call = async |ask: &Ask| self.call(coordinator, ask).await.ok_or(NoFigures::NoCoordinator)?;
+        // Behind a bad uplink a call can hang for long, and the leader has nothing for a segment that is set apart.
+        let call = async |ask: &Ask| {
+            let answer = tokio::select! { biased;
+                answer = self.call(coordinator, ask) => answer,
+                () = self.until(|| self.is_apart() && !self.is_near(coordinator)) => None,
+            };
+            answer.ok_or(NoFigures::NoCoordinator)?
+        };
         let label = call(&ask).await?.label;
         let mut fetched = self.desk.fetched.lock().await;
         let known = fetched.iter().position(|it| it.1 == ask.question).and_then(|at| fetched.remove(at)).map(|it| it.2);

@@ -171,6 +171,15 @@ impl Link {
         self.middle_time_of_pings((0..PINGS.min(far.len())).map(nth).collect(), wait).await
     }
 
+    /// Whether most calls to other segments get no answer, while those to neighbours are prompt. `None` if that cannot be told.
+    pub async fn fails_only_afar(&self) -> Option<bool> {
+        let (grid, me, wait) = (self.grid(), self.id(), PING_WAIT_MAX.mul_f64(self.slowness()));
+        let near = grid.nodes_on(grid.segment_of(me)?).filter(|&node| node != me && self.is_up(node)).take(PINGS);
+        let near = self.middle_time_of_pings(near.collect(), wait);
+        let (far, near) = tokio::join!(biased; self.time_far_round_trip(), near);
+        Some(far? >= wait && near.unwrap_or_default() < wait / 8)
+    }
+
     async fn middle_time_of_pings(&self, boxes: Vec<NodeId>, wait: Duration) -> Option<Duration> {
         let time = async |node| {
             let began = Instant::now();

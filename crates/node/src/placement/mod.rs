@@ -60,7 +60,7 @@ impl Node {
         let mut known = self.known_plan.0.lock().await;
         if known.as_ref().is_none_or(|(_, at, read_for)| window > *read_for || at.elapsed() > PLAN_AGE_MAX) {
             tokio::select! { biased;
-                () = self.live.until_adrift() => {}
+                () = self.live.until_on_island() => {}
                 plan = self.placement_plan() => *known = Some((plan?.0, Instant::now(), window)),
             }
         }

@@ -22,11 +22,11 @@ fn has_live_figures(loss: f64) -> bool {
     has_figures
 }
 
-/// No other segment has rows, so the leader has no late work, and does not set this one apart in time.
+/// No other segment has rows, so the leader has no late work.
 #[test]
-fn known_issue_live_figures_behind_a_lossy_uplink_lack_a_streams_unlisted_rows() {
-    assert_eq!([0.0, 0.88, 0.9, 1.0].map(has_live_figures), [true; 4]);
-    assert!(![0.85, 0.92].into_iter().all(has_live_figures));
+fn live_figures_behind_a_lossy_uplink_have_a_streams_unlisted_rows() {
+    let losses = [0.0, 0.5, 0.6, 0.7, 0.75, 0.8, 0.85, 0.88, 0.9, 0.92, 0.95, 1.0];
+    assert_eq!(Vec::from_iter(losses.into_iter().filter(|&it| !has_live_figures(it))), [0.0; 0]);
 }
 
 /// Both segments have rows of the open window, so the leader's rounds are late, and it sets the lossy one apart. Gives by how
