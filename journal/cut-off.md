@@ -109,3 +109,27 @@ A shorter memory for all was not built, since a lossy segment is proven only now
 ## Tests that failed again
 
 With all later changes merged, two tests that had passed failed again, and are now known issues. A stream's rows are missing from live figures at losses of 85 and 92%. The small grid with hiccups takes 27 s, for a limit of 20. Neither was traced.
+
+## A segment judges its own uplink
+
+The stream's missing rows had two causes. Whether a loss passed was chance, and any change of timing moved it.
+
+| Cause | Change |
+|---|---|
+| The reader's question and the leader's verdict both had to cross the bad uplink, and a call to the leader was not given up when the verdict came | A box that has readers, and whose polls go unanswered, pings three far boxes and three neighbours each second. After four failures in a row it sets its segment apart. At 90% that took 6 s |
+| A segment that is set apart still has a leader. So it waited for the log's placement before it stored rows for its island, and could put their shards across the uplink | It goes by what it knows, as an island does, and counts the far boxes as late |
+
+The test now has twelve losses from 0 to 100%. A segment that is wholly cut off judges nothing, since it would stay apart for 30 s after its return.
+
+## Live figures after a storm
+
+The extra pings made `--backlog` miss its limit of 15 s for live figures, which had been kept narrowly. The open window's round shared the air with a revision of the last window, and with live results of three closed ones that a reader had asked for in the storm.
+Each of those moved the returning segments' backlog.
+
+| Work that is over 30 s or half a deadline behind its close | Live figures after the return, s, for seeds 0 to 5 |
+|---|---|
+| As urgent as rounds, before that day's other changes | 12.2, 11.9, 6.5, 8.9, 12.4, 2.5 |
+| Its revisions go in the background | Over 15, 11.5, 14.1, 11.7, 6.9, 2.4 |
+| Its live results too. Chosen | 1.6, 6.7, 7.9, 2.0, 1.4, 5.5 |
+
+The storm's windows were final after 22 to 27 s, as before. The second change was not timed by itself.

@@ -14,6 +14,7 @@ use xorcast_net::Urgency;
 
 use crate::RECENT_WINDOWS;
 use crate::close::{Nearness, nearness};
+use crate::deadline::is_belated;
 
 /// Jobs share the boxes' memory and the segments' airtime, so more at once would only make each slower. Scheduled jobs
 /// have this many places of their own.
@@ -47,6 +48,7 @@ pub struct Queued<'a> {
     pub is_pressing: bool,
     pub is_admitted: bool,
     is_urgent: bool,
+    is_belated_revision: bool,
     career: Career,
 }
 
@@ -58,8 +60,8 @@ impl Queued<'_> {
     pub fn urgency(&self) -> Urgency {
         match self.is_pressing {
             true if self.place == 0 && self.is_urgent => Urgency::Due,
-            true => Urgency::Early,
-            false => Urgency::Background,
+            true if !self.is_belated_revision => Urgency::Early,
+            _ => Urgency::Background,
         }
     }
 
@@ -78,8 +80,12 @@ pub fn queue<'a>(state: &'a State, now_unix_ms: Option<i64>, career: impl Fn(&Jo
             |it: &RankedSchedule| state.windows_run(&it.name).take(RECENT_WINDOWS).any(|it| windows.contains(&it));
         let career = career(job);
         let is_pressing = !career.is_behind && place.is_some_and(|place| is_recent(&schedules[place]));
+        let is_belated_revision = place.zip(windows.last()).is_some_and(|(place, &window)| {
+            let RankedSchedule { name, schedule, .. } = &schedules[place];
+            is_belated(schedule, window, job.submitted.unix_ms) && state.result(name, window).is_some()
+        });
         let (place, is_urgent) = (place.unwrap_or(schedules.len()), state.is_urgent(job));
-        Queued { job, place, is_pressing, is_admitted: false, is_urgent, career }
+        Queued { job, place, is_pressing, is_admitted: false, is_urgent, is_belated_revision, career }
     };
     let (waiting, jobs): (Vec<_>, Vec<_>) = state.running_jobs().map(queued).partition(|it| it.career.is_waiting);
     let (behind, mut jobs): (Vec<_>, Vec<_>) = jobs.into_iter().partition(|it| it.career.is_behind);

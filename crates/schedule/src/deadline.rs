@@ -58,6 +58,12 @@ pub fn is_late(schedule: &Schedule, window: Window, now_unix_ms: i64) -> bool {
     now_unix_ms >= window.close_unix_ms(schedule.window_s) + Deadline::of(schedule).late_ms()
 }
 
+/// Whether no input is waited for any more. What comes then may be a whole segment's backlog, and the open window's work must
+/// not queue behind the work on that.
+pub(crate) fn is_belated(schedule: &Schedule, window: Window, unix_ms: i64) -> bool {
+    unix_ms > window.close_unix_ms(schedule.window_s) + Deadline::of(schedule).files_ms()
+}
+
 /// A long grace outweighs only the default deadline.
 pub(crate) fn grace_ms(schedule: &Schedule) -> i64 {
     i64::from(schedule.grace_ms).min(schedule.deadline_ms.map_or(i64::MAX, |_| Deadline::of(schedule).late_ms()))

@@ -14,8 +14,10 @@ use xorcast_live::{
 };
 use xorcast_model::engine::OutputFormat;
 use xorcast_model::{Digest, JobError, NodeId, Window, cbor};
+use xorcast_net::Urgency;
 
 use crate::basis::{Basis, Input};
+use crate::deadline::is_belated;
 use crate::turn::Turn;
 
 /// How far back the newest window with rows is looked for.
@@ -190,9 +192,10 @@ impl Published {
             self.has_had_first_look = self.due.first_look.as_ref().is_none_or(|it| it.tally.keys().next().is_some());
         }
         let key = key_for(turn, &label.id);
+        let urgency = if is_belated(schedule, window, now_unix_ms) { Urgency::Background } else { Urgency::Early };
         let preview = |mut spec: xorcast_job::JobSpec| {
             spec.query.format = OutputFormat::Csv;
-            turn.worker.preview(spec, FIGURES_BYTES_MAX)
+            urgency.scope(turn.worker.preview(spec, FIGURES_BYTES_MAX))
         };
         let outcome = turn.work(key, window, input, preview).await;
         let failed = |error: &JobError| NoFigures::NotNow(format!("schedule {name:?} has no live result: {error}"));
