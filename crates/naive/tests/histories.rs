@@ -58,6 +58,12 @@ fn known_issue_a_file_that_comes_back_after_a_recovery_can_await_a_receipt_that_
     assert_eq!(failures([74_027_457]), [Some(Kind::Wholeness)]);
 }
 
+/// A box was stopped, denied a folder and fell silent. The log refuses each job, as its window is empty.
+#[test]
+fn known_issue_the_scheduler_can_ask_for_an_empty_window_again_and_again() {
+    assert_eq!(failures([75_025_325]), [Some(Kind::Progress)]);
+}
+
 #[test]
 fn acknowledged_rows_stay_and_count_once_and_withdrawn_ones_stay_out() {
     let played: Result<Vec<_>, _> =
