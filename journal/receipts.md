@@ -22,8 +22,9 @@ final or provisional, from that replay. A cluster that 0.3.0 stored is a fixture
 
 - **Which windows does a new source owe?** From the window in which it was first seen is kinder, and was the first plan. But a backlog arrives after its
   windows have closed: two new folders, of which one delivers an old window first, would make that window final. So a source owes every window, and
-  `declare-lost` excuses it from the past. That made every rerun of history provisional once a collector was added, and a forecast reads weeks of it. From cluster version 3 on, it does not owe the windows up to
-  the last one that had a final result before it came (`input/src/beginnings.rs`), since those were final without it anyway. The rule for a pause, which goes by the others' receipts, would bring the first fault back.
+  `declare-lost` excuses it from the past. That made every rerun of history provisional once a collector was added, and a forecast reads weeks of it. From cluster version 3 on, it does not owe the windows that
+  had a final result before it came (`input/src/beginnings.rs`), since those were final without it anyway. The first try kept only the newest such window, and excused all before it. An independent tester (a model) showed that this brings
+  the first fault back, since backlogs come newest first. So each window is marked.
 - **Is a pushing box the same source as its spool?** If it were, a spool's receipt would vouch for a silent pusher. If it never were, an operator who pushes
   one lost file would leave a source that blocks every later window. So it is a source while it has a file that no spool of the box has delivered or named.
 - **The same bytes by both routes.** `ingest` files all rows under one window and a spool splits them. "The first wins" would make the result depend on

@@ -135,8 +135,9 @@ impl State {
             }
         };
         self.check_room_for(&job)?;
-        if job.schedule.is_some() && job.attempt == 1 && !job.is_provisional() {
-            job.pin.reads.keys().for_each(|table| self.input.note_final(table, job.own_end()));
+        if let Some((_, window)) = job.slot().filter(|_| job.attempt == 1 && !job.is_provisional()) {
+            let own = window..job.own_end().max(window);
+            job.pin.reads.keys().for_each(|table| self.input.note_final(table, own.clone(), self.position));
         }
         // A dashboard's queries would soon push all else out of the audit trail.
         if !is_query_id(&job.id) {

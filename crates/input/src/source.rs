@@ -182,9 +182,8 @@ pub struct SourceFacts {
     /// When it was last stopped, nothing but its silence spoke for a collector.
     #[n(24)]
     pub was_only_presumed: Option<bool>,
-    /// It owes no window that starts earlier.
-    #[n(25)]
-    pub begins_with: Option<Window>,
+    #[n(26)]
+    pub beginning: Option<crate::beginnings::Beginning>,
 }
 
 impl SourceFacts {
@@ -233,7 +232,7 @@ impl SourceFacts {
             resumed_with: None,
             excused_before: None,
             pause: None,
-            begins_with: None,
+            beginning: None,
             folder: None,
             folders: None,
             paused_at: None,

@@ -121,9 +121,9 @@ pub(crate) struct TableData {
     /// The last of its windows' [news](Self::note_news).
     #[n(28)]
     pub news_at: Option<Position>,
-    /// The end of the newest window that has had a final result. From version 3 on.
-    #[n(32)]
-    pub final_before: Option<Window>,
+    /// The last of its windows' `final_at`.
+    #[n(33)]
+    pub final_at: Option<Position>,
     #[n(30)]
     pub amnesia: Option<crate::recovery::Amnesia>,
     /// Only from an import until the next `Command::Age`.

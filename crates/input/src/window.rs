@@ -61,6 +61,9 @@ pub(crate) struct WindowFacts {
     /// See [`crate::table::TableData::note_news`]. From version 3 on.
     #[n(22)]
     pub news_at: Option<Position>,
+    /// When a scheduled job for it first lacked nothing. From version 3 on.
+    #[n(23)]
+    pub final_at: Option<Position>,
 }
 
 /// Who has said that a source's files of a window are all.

@@ -58,3 +58,12 @@ fn it_owes_no_loaded_history_that_had_its_results_but_still_the_time_before_that
     let is_whole = |index| state.gaps_in(&[TABLE.into()].into(), &[nth(index)].into(), None, true).is_empty();
     assert_eq!([0, 1, 2].map(is_whole), [false, true, false]);
 }
+
+#[test]
+fn it_owes_a_window_that_was_not_final_yet_though_a_later_one_was() {
+    let mut state = after(vouched(nth(1), 1).into_iter().chain([load(nth(0))]));
+    run(&mut state, "load", nth(1));
+    apply(&mut state, [intake(Intake::StartFeeding { source: newcomer(), by: Stamp::default() })]);
+    apply(&mut state, [0, 2].into_iter().flat_map(|index| vouched(nth(index), index as u64)));
+    assert_eq!(finals(&mut state), [false, true, false]);
+}

@@ -371,11 +371,11 @@ impl Service<'_> {
         };
         let first_lacking =
             |receipt: &Receipt| receipt.files.iter().find(|id| lacks(id)).map(|id| &record.files[id].name);
-        // It has sent nothing of so early a time, and this window or a later one was final before it was heard of.
+        // It has sent nothing of so early a time, and this window was final before it was heard of.
         let came_afterwards = |index, since| {
             let is_early = |it: &Receipt| it.author == index && it.window <= window && is_past(it.acknowledged);
             let was_final = |Pinned { job, at, .. }: &Pinned| {
-                *at <= since && !job.is_provisional() && job.slot().is_some_and(|it| it.1 >= window)
+                *at <= since && !job.is_provisional() && job.slot().is_some_and(|it| it.1 == window)
             };
             !record.receipts.iter().any(is_early)
                 && input.keys().all(|id| record.files[id].author != Some(index))
