@@ -93,3 +93,6 @@ Nothing that the grid has then says which keys it fed.
 
 A share that was only a lower bound passed `--max-missing` like any other: 99 readings against a remembered 100 cleared, though an overlooked result had 200. Warnings now ask for the most that a key may lack (`Evidence::share_at_most`).
 That is null where a higher count may have been overlooked, and goes by the higher count where that is of other SQL.
+
+The shipped recipe was tried on 14 feeders with eight days of history, 2% of the readings dropped at random, and one box dead since before the schedules were set. All warnings were raised. Within three windows of the overload's end all were cleared but
+that of the dead box's feeder. The earlier code got there in four, but by lower bounds: it gave that feeder 21% where it lacked 25%.

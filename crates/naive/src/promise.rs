@@ -86,7 +86,7 @@ impl Promise<'_> {
             || went.is_some_and(|after| self.said_since(since + after, is_dismissal))
     }
 
-    /// This window or a later one was final before that request, and the source has sent nothing of so early a time.
+    /// This window was final before that request, and the source has sent nothing of so early a time.
     fn came_afterwards(&self, source: Source, at: Time) -> bool {
         let made_at = self.kept().next().map(|it| it.0);
         let is_early = |told: &Told| match &told.action {
@@ -98,7 +98,7 @@ impl Promise<'_> {
                 .any(|at| at <= self.window && it.bytes.rows[at] > u8::from(it.bytes.has_bad_row)),
             _ => false,
         };
-        self.finals.iter().any(|&(since, window)| Some(since) > made_at && since <= at && window >= self.window)
+        self.finals.iter().any(|&(since, window)| Some(since) > made_at && since <= at && window == self.window)
             && !self.kept().any(|(_, it)| is_early(it))
     }
 

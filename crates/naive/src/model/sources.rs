@@ -102,12 +102,15 @@ impl Model {
     }
 
     pub fn note_final(&mut self, window: Window) {
-        self.say(Fact::WasFinal(window));
+        if self.when(Fact::Begun(window)) > self.when(Fact::Emptied(window)) {
+            self.say(Fact::WasFinal(window));
+        }
     }
 
     fn is_before_its_time(&self, source: Source, window: Window) -> bool {
         let came_at = self.when_any(|it| matches!(it, Fact::CameAfter(it, last) if it == source && window <= last));
-        came_at > self.when(Fact::Recovered)
+        let since = self.when(Fact::Recovered).max(self.when(Fact::Emptied(window)));
+        self.facts().any(|(at, fact)| fact == Fact::WasFinal(window) && Some(at) > since && Some(at) < came_at)
             && Source::all().any(|it| self.is_owed(it) && self.has_receipt(it, window))
             && matches!(self.standing(source), Standing::Feeding | Standing::Stopped)
             && self.when_any(|it| matches!(it, Fact::SpokeOf(it, of) if it == source && of <= window)).is_none()
