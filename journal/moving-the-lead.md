@@ -143,3 +143,10 @@ The bottleneck may also lie outside the segment, as in a tunnel. So a leader tha
 If that one turns slow within a minute, it keeps the lead for five minutes, unless it commits nothing for 3 s. A mere probation was rejected: it would also hold the lead behind a second uplink that really fails.
 
 **Not mended:** if such calls overflow an *uplink's* queue, voters hear nothing and elect another leader. 6 Mbit/s of them on uplinks of 8 gave six elections in 20 s, since the link polls and repeats each call.
+
+## A leader that is slowed at the close
+
+On [2,000 boxes](large-grid.md) a leader that ran a tenth of the time kept the lead for 3.5 s, though five late naps take half a second. One cause was found by reading: no offer was made while a timing of the reach was under way, or for a second after it, and at a close one follows another.
+A frozen box or a failing disk now offers at once. That has a unit test, and was not timed.
+
+Two more causes are possible, and that run's log could not show them. The offer is made on the threads that also plan the job, and busy voters may have declined. Each offer is now logged.

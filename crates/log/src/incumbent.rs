@@ -77,6 +77,7 @@ async fn watch(context: &Context, voter: &Voter, vote: Vote, memory: &mut Memory
                 errand = Some(time_reach(context, voters, limit, tenure.sound_reach(), calm).boxed())
             }
             Some(Step::Offer { fault, round }) => {
+                tracing::info!(round, "{fault}, so it offers the lead");
                 memory.offered = (fault != Fault::Disk).then(|| (Instant::now(), tenure.sound_reach()));
                 errand = Some(offer(context, voter, vote, fault, round).boxed())
             }
@@ -206,7 +207,6 @@ async fn offer(context: &Context, voter: &Voter, leader: Vote, fault: Fault, rou
             return Outcome::Offered { was_answered };
         }
     }
-    tracing::debug!(round, "{fault}, but no voter has taken the lead");
     Outcome::Offered { was_answered }
 }
 

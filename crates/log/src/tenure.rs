@@ -93,7 +93,7 @@ pub enum Fault {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
-    /// [`Tenure::note_reach`] must follow.
+    /// [`Tenure::note_reach`] must follow, unless an offer takes its place.
     TimeReach {
         limit: Duration,
     },
@@ -132,6 +132,7 @@ pub struct Tenure {
     failed_timings: u32,
     failed_timing: Option<Duration>,
     offers_in_vain: u32,
+    is_offering: bool,
     /// Not even a refusal has come back.
     is_offer_unanswered: bool,
     /// Nothing while a timing or an offer is under way.
@@ -153,6 +154,7 @@ impl Tenure {
             failed_timings: 0,
             failed_timing: None,
             offers_in_vain: 0,
+            is_offering: false,
             is_offer_unanswered: false,
             rests_until: Some(now),
             wished_since: None,
@@ -172,7 +174,10 @@ impl Tenure {
         {
             return Some(Step::Resign);
         }
-        if signs.hand_over_age.is_some() || self.rests_until.is_none_or(|at| now < at) {
+        // At a close the leader is always timing its reach, or resting from that. These faults need no timing.
+        let is_news =
+            matches!(fault, Some(Fault::Frozen | Fault::Disk)) && self.offers_in_vain == 0 && !self.is_offering;
+        if signs.hand_over_age.is_some() || !is_news && self.rests_until.is_none_or(|at| now < at) {
             return wished.filter(|_| signs.hand_over_age.is_none()).map(Step::HandOver);
         }
         let step = match fault {
@@ -183,7 +188,7 @@ impl Tenure {
             },
             None => return None,
         };
-        (self.rests_until, self.failed_timing) = (None, None);
+        (self.rests_until, self.failed_timing, self.is_offering) = (None, None, fault.is_some());
         Some(step)
     }
 
@@ -199,7 +204,7 @@ impl Tenure {
 
     pub fn note_offer_in_vain(&mut self, was_answered: bool, now: Instant) {
         self.is_offer_unanswered = !was_answered && self.failed_timings > 0;
-        self.offers_in_vain = self.offers_in_vain.saturating_add(1);
+        (self.offers_in_vain, self.is_offering) = (self.offers_in_vain.saturating_add(1), false);
         let doublings = self.offers_in_vain.checked_sub(PROMPT_OFFERS).map(|it| it.min(DOUBLINGS_MAX));
         self.rests_until = Some(now + self.pace.stretch(doublings.map_or(Duration::ZERO, |it| REST * (1 << it))));
     }
@@ -307,6 +312,18 @@ mod tests {
             seconds.iter().any(|&it| tenure.next(&Signs { is_frozen: true, ..calm }, at(it)).is_some())
         };
         assert_eq!([offers(false, [2, 3]), offers(true, [2, 200]), offers(true, [20, 21])], [true, false, true]);
+    }
+
+    #[tokio::test]
+    async fn a_leader_that_freezes_waits_for_no_timing_and_no_rest() {
+        for has_ended in [false, true] {
+            let (mut tenure, calm, at) = tenure(false);
+            let busy = Signs { answer_age: Some(Duration::from_secs(1)), ..calm };
+            assert!(matches!(tenure.next(&busy, at(10)), Some(Step::TimeReach { .. })));
+            has_ended.then(|| tenure.note_reach(None, at(10)));
+            let steps = [(); 2].map(|()| tenure.next(&Signs { is_frozen: true, ..busy }, at(10)));
+            assert_eq!(steps, [Some(Step::Offer { fault: Fault::Frozen, round: 0 }), None]);
+        }
     }
 
     #[tokio::test]
