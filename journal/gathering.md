@@ -81,6 +81,14 @@ On 12 segments at 0.05 of a core, which had no such collapse, the result went fr
 The cause is in the pings, but to ignore a stall there was not built: it is the only sign of a box that runs in short slices on a full segment, and jobs need that.
 The price is that a put with over four dead members, which nobody has missed yet, waits 300 ms before it asks others.
 
+## Where 2,000 real boxes wait
+
+With these changes the pin came 2.7 s after the close. Boxes log each command that takes over 1.5 s, and most of those in a sample had tried one gatherer only. Receipts that were sent at the close were answered in one burst at 1.8 s, and files that were sent at 0.25 s at 2.05.
+A receipt waits 0.8 s for company. So **about a second passes between a gatherer's batch and the leader's answer,** while 80 batches come at one moment. The simulator shows no such wait. It charges nothing for applying commands, or for the scheduler's two walks over 2,000 sources every 25 ms.
+Those, and the burst of copies that each voter's segment gets, are the suspects. None was measured. The next step is a profile of a real leader.
+
+The leader's line counts 1,000 boxes at most, as a job's gaps do. At 2.2 s, 318 and 452 of the 2,000 still owed.
+
 ## Long answers
 
 After the next run's result, the leader's segment was full of control for 40 s, and a request for the job's input failed. That answer lists 30,000 files, and a client asks a further box every 200 ms, up to 16. This cause was found by reading, and not in that run's traffic.
