@@ -2,6 +2,7 @@
 //! never comes to look whole. The log has no counts, so the leader examines each result and says which to keep. Where that
 //! would take too many, it stores the counts of the rest.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use minicbor::{Decode, Encode};
@@ -177,6 +178,16 @@ impl State {
         self.schedules.keys().filter(|name| self.judged_series(name).is_some_and(is_behind)).cloned().collect()
     }
 
+    /// The schedules whose examination is too far behind for any share of 0, and the precedents that have ended. When these
+    /// change, a result's shares may be known that were not.
+    pub fn stamp_of_examinations(&self) -> BTreeSet<String> {
+        let is_behind =
+            |it: &Series| it.normal.as_ref().map_or(0, |it| it.examined_to) + UNEXAMINED_MAX < it.feed_entries;
+        let behind = self.schedules.keys().filter(|name| self.judged_series(name).is_some_and(is_behind));
+        let ended = self.schedules.keys().flat_map(|name| self.precedents_of(name)).filter(|id| !self.is_running(id));
+        behind.chain(ended).cloned().collect()
+    }
+
     pub fn examination(&self, name: &str) -> Option<Examination> {
         let series = self.judged_series(name)?;
         let mut outcome = self.sound_normal(name, series);
@@ -265,6 +276,11 @@ impl State {
     /// Before a window's first result is noted. Later results may put these peaks out of the list, and say nothing of it.
     pub(crate) fn note_peaks(&mut self, name: &str, window: Window) {
         if self.judged_series(name).is_none() || self.result(name, window).is_some() {
+            return;
+        }
+        // A backlog runs newest first, so the peaks of earlier windows may be yet to come.
+        let earlier = self.scheduled_windows(&self.schedules[name], Window::EARLIEST..window);
+        if earlier.take(EXAMINED_AT_ONCE_MAX).any(|it| self.result(name, it).is_none()) {
             return;
         }
         let Lasting { peaks, highest, is_partial } = self.lasting(name, window);

@@ -253,3 +253,11 @@ fn stored_counts_are_listed_until_others_take_their_place_and_stay_where_repair_
     apply(&mut state, [store(object(2))]);
     assert_eq!(state.unlisted(&ids), [1, 9].map(ObjectId));
 }
+
+#[test]
+fn the_newest_result_of_a_backlog_is_judged_by_the_peaks_of_windows_that_ran_after_it() {
+    let mut state = after((0..7).flat_map(|index| vouched(nth(index), index as u64)).chain([load(nth(0))]));
+    let jobs = Vec::from_iter((0..7).rev().map(|index| run(&mut state, "load", nth(index))));
+    examine(&mut state, nth(0));
+    assert!(state.baselines(&jobs[0].id).lasting.contains(&jobs[6].id));
+}
