@@ -46,3 +46,9 @@ Each box now says with its overdue messages whether it has lost a fifth of the l
 
 The second run also has [the wait for stalled segments](stalled-segments.md). The three seeds with 2.5 s still fail. Each step of a job waits for the longest stall among its boxes, and some dozen steps do not fit in 15 s.
 One has three elections too, in the first 6 s, before its voters have stalled twice.
+
+Those seeds flattered it. Of the new seeds 100 to 115, seven fail: with 0.5 s all 12 results are on time, with 1.2 s seven, and with 2.5 s one. A call fails after a second of silence, so a stall of a delegate or an owner
+throws its work away, and the stand-in stalls too. The orders then take 6 to 12 s.
+
+Tried: a box that keeps stalling runs all of its link's timeouts two or three times slower. With 1.2 s, 9 and 11 of those 12 results were on time, and with 2.5 s none.
+That is too few runs to change how soon a dead box is found, so it was taken out.
