@@ -64,6 +64,28 @@ These are five new seeds, 11 to 15, of `--files 8 --file-gap 8 --faults 12`. Bef
 
 None of this was timed on real processes, as the machine was too busy, nor on 80 simulated segments.
 
+## One late box held up every reduce
+
+`--segments 80 --files 3 --file-gap 6 --cores 0.16 --faults 3%` took 4.5 s, and its orders 1.76 s, like those of 2,000 real boxes. Hardly a row was reduced before the pin. Each crew waits for every segment's last layer, and each segment waited for its last box.
+On the real grid two or three files of 2,000 came seconds after the rest.
+
+A segment now waits for the last eighth of its boxes only a quarter longer than the rest took, and 0.1 s. A late file becomes a layer of the job, which reduces only what that touches. The job lets a reduce that is under way finish first, for up to 0.5 s.
+
+| Run | Before | After |
+|---|---|---|
+| `--files 5 --file-gap 5 --faults 12`, seeds 31 to 35: median; worst | 2.16; 2.35 s | 2.17; 2.20 s |
+| That with `--late-by 2` | 3.01; 3.51 s | 2.45; 2.97 s |
+| Its CPU after the close | 15.7 s | 16.9 s |
+| That with `--strike-leader --field-links`, and no late box | 3.50; 6.12 s | 3.49; 6.07 s |
+| `--segments 24 --files 5 --file-gap 5 --cores 0.16 --faults 3%`, one seed | 3.05 s | 3.14 s |
+| That with `--late-by 2` | 3.27 s | 3.06 s |
+| `--segments 16 --files 5 --file-gap 4 --cores 0.16 --faults 8% --late-by 8`: the provisional result | 4.51 s | 3.31 s |
+
+So it gains only where a box is late, and then some slots are reduced twice. If the late file comes long before the pin, as during an election, the job has that difference to do where it had nothing. One seed lost 0.35 s.
+The 6 s are a slow box that was elected. It was not timed on real processes.
+
+Without a late box, the largest segment's air still sets the time. On 80 segments, the busiest has 2.95 s of rows. Control is 1.33 s of the leader's segment: 0.65 s is the log's, 0.14 s pings, 0.12 s orders and 0.04 s updates.
+
 ## What did not help
 
 | Tried | Outcome |
@@ -89,3 +111,5 @@ None of this was timed on real processes, as the machine was too busy, nor on 80
 | The job reads only each segment's digest | On 2,000 real boxes, 0.3 s pass between the pin and the orders. It counts only if the cells are done by then |
 | A relay passes an output on as it comes | 64 ms on the large grid, by calculation |
 | One multicast for all of a crew's updates | 30 ms of air with 80 segments, by calculation |
+| Compress the rows that cross | Perhaps a sixth of them, as each share's frame repeats the layout. That is a guess from the format, and the simulator's rows cannot show it |
+| Leave a listing out of the order, for a segment that has worked ahead | About 40 ms of the leader's air on 80 segments. The late segments would pay a round trip |

@@ -41,6 +41,16 @@ async fn segments_take_in_the_last_files_with_no_coordinator_and_the_job_only_co
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_box_that_lags_at_the_close_leaves_the_job_only_its_own_file() {
+    let mut open = Open::closed(&[20]).await;
+    sleep(Duration::from_secs(3)).await;
+    open.deliver_keys([20], &minutes(&[7])).await;
+    let stats = open.job().await;
+    let [reduced, reused] = ["results_reduced", "results_reused"].map(|name| counted(&stats, name));
+    assert!(reduced * 4 < reused, "{stats:#?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_the_pin_counts_whatever_the_segments_took_for_the_last_files() {
     for event in ["never listed", "listed twice", "a further file", "a box is silent", "a box is late"] {
         let mut open = Open::closed(if event.starts_with("a box") { &[20] } else { &[] }).await;

@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::{OptionFuture, try_join};
+use tokio::time::timeout;
 use xorcast_model::engine::Slots;
 use xorcast_model::{Digest, NodeId, Shuffle, wire};
 use xorcast_net::Class;
@@ -25,6 +27,8 @@ const FRESH_OBJECTS_PER_MEMBER: usize = 2;
 const SMALL_WAVE_BYTES_MAX: u64 = 3 << 20;
 /// Each segment passes a new charter on to so many. It names every key, and would take one segment's air for seconds.
 const FOLLOWERS: usize = 3;
+/// What is being reduced ahead of the pin leaves the job only a difference. But it may need a segment that the job does without.
+const AHEAD_WAIT_MAX: Duration = Duration::from_millis(500);
 
 pub async fn serve(worker: Arc<Shared>, coordinator: NodeId, order: Order) -> Outcome<Answer> {
     let informants = delegation(&worker.env.link, &worker.neighbours()?).neighbours;
@@ -76,6 +80,8 @@ async fn carry_out(
     let Order { task, input, crew, listing, terms, briefing } = &order;
     let (link, own, neighbours) = (&worker.env.link, worker.segment()?, worker.neighbours()?);
     worker.heed(&standing, briefing)?;
+    let note = |step| tracing::debug!(node = %link.id(), segment = own.0, task.is_round, terms.is_ahead, step, "order");
+    note("has come");
     let (mut announce, mut done, mut unshuffled) = (Announce::of(&standing, briefing), Done::default(), Vec::new());
     announce.finality = match terms.is_ahead {
         true => Finality::Delivered,
@@ -105,6 +111,7 @@ async fn carry_out(
     }
     worker.see_out(replies);
 
+    note("is cut");
     let Some(crew) = *crew else { return Ok(Answer::Done(Box::new(done))) };
     if terms.is_ahead {
         return work_ahead(&worker, &standing, task, crew).await.map(|()| Answer::Done(Box::new(done)));
@@ -121,10 +128,13 @@ async fn carry_out(
         let shuffling = shuffle(&worker, &standing, task, crew, unshuffled, terms.shuffle);
         (done.load, brought) = try_join(shuffling, exchange::take_in(&worker, &standing, task, crew, input)).await?;
     }
+    note("has its rows");
+    drop(timeout(AHEAD_WAIT_MAX, standing.ahead.take(crew)).await);
     let question = question(task, crew, &brought.input);
     let reducing = || reduce(&worker, &standing, task, crew, &brought.input);
     done.crew = standing.reduces.to(question).get_or_try_init(reducing).await?.clone();
     standing.reduces.forget(question);
+    note("is reduced");
     if brought.input != *input {
         done.crew.fates.iter_mut().filter(|it| matches!(it, Fate::Bundled)).for_each(|it| *it = Fate::Unfinished);
     }
@@ -146,6 +156,7 @@ async fn work_ahead(worker: &Arc<Shared>, standing: &Standing, task: &Task, crew
         return Ok(());
     };
     let reducing = async || {
+        let _turn = standing.ahead.take(crew).await;
         let mut reduced = reduce(worker, standing, task, crew, &input).await?;
         reduced.traffic.pulled_across += brought.bytes;
         Outcome::Ok(reduced)

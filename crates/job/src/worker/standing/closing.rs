@@ -1,6 +1,8 @@
 //! At the close a segment waits for no leader. Once it has heard a file from each of its boxes, it cuts those into its last
 //! layer, takes in the other segments' last layers, and reduces. That overlaps slower segments, the pin and any election.
 //!
+//! Nor does it wait long for its last few boxes, since every other segment waits for it. Their files become a small layer of the job.
+//!
 //! It is a guess at what the job will pin. Results go by their input, so a wrong guess costs only the time to add the difference.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +17,7 @@ use xorcast_vault::Broadcast;
 use super::state::Standing;
 use crate::attempts::{Attempt, Race, delegation};
 use crate::contents::Contents;
+use crate::lag::until_rest_lag;
 use crate::protocol::*;
 use crate::worker::Shared;
 
@@ -25,6 +28,9 @@ const SILENCE_MAX: Duration = Duration::from_secs(150);
 /// For the last files, and then for the work on them.
 const WAIT_MAX: Duration = Duration::from_secs(60);
 const HEALTH_INTERVAL: Duration = Duration::from_millis(250);
+/// Of so many boxes, one may lag.
+const BOXES_PER_LAGGARD: usize = 8;
+const LAGGARD_GRACE: Duration = Duration::from_millis(100);
 /// So many members give the order, since any of them may fail at the close.
 const CALLERS: usize = 3;
 /// A file that two layers have left out was never listed.
@@ -86,10 +92,11 @@ impl Hearing {
         self.ahead.as_ref().filter(|it| it.0.contains(&layer)).map(|it| it.1)
     }
 
-    fn has_heard_all(&self, closes_at: Instant, is_up: impl Fn(NodeId) -> bool) -> bool {
+    fn has_heard_all_but(&self, few: usize, closes_at: Instant, is_up: impl Fn(NodeId) -> bool) -> bool {
         let is_new = |at: Instant| at + EARLINESS_MAX >= closes_at;
-        let is_awaited = |(&node, &at): (&NodeId, &Instant)| !is_new(at) && at + SILENCE_MAX > closes_at && is_up(node);
-        self.origins.values().any(|&at| is_new(at)) && !self.origins.iter().any(is_awaited)
+        let is_awaited =
+            |&(&node, &at): &(&NodeId, &Instant)| !is_new(at) && at + SILENCE_MAX > closes_at && is_up(node);
+        self.origins.values().any(|&at| is_new(at)) && self.origins.iter().filter(is_awaited).count() <= few
     }
 }
 
@@ -104,10 +111,16 @@ pub async fn run(worker: Arc<Shared>, standing: Arc<Standing>) -> Option<()> {
     // Only what it has heard before tells a box whom to wait for.
     hearing.borrow().origins.values().any(|&at| at + EARLINESS_MAX < closes_at).then_some(())?;
     let is_open = || standing.layerings.borrow().finality != Finality::Pinned && closes_at.elapsed() < WAIT_MAX;
-    while !hearing.borrow_and_update().has_heard_all(closes_at, |node| link.is_up(node)) {
-        is_open().then_some(())?;
-        drop(timeout(HEALTH_INTERVAL, hearing.changed()).await);
-    }
+    let until_heard = |few| {
+        let mut hearing = hearing.clone();
+        async move {
+            while is_open() && !hearing.borrow_and_update().has_heard_all_but(few, closes_at, |node| link.is_up(node)) {
+                drop(timeout(HEALTH_INTERVAL, hearing.changed()).await);
+            }
+        }
+    };
+    let (few, grace) = (hearing.borrow().origins.len() / BOXES_PER_LAGGARD, LAGGARD_GRACE.mul_f64(link.slowness()));
+    tokio::select! { biased; () = until_heard(0) => {}, () = until_rest_lag(closes_at, until_heard(few), grace) => {} }
     let delegates = delegation(link, &worker.neighbours().ok()?);
     (is_open() && delegates.neighbours.iter().take(CALLERS).any(|&it| it == link.id())).then_some(())?;
     let order = &order(&worker, &standing)?;

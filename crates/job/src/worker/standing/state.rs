@@ -61,6 +61,8 @@ pub struct Standing {
     pub(super) asking: Turns<(u16, SegmentId)>,
     /// So do a crew's rounds.
     pub(super) rounds: Turns<u16>,
+    /// Taken while a crew reduces ahead of the pin.
+    pub(super) ahead: Turns<u16>,
     /// By crew.
     orders: Mutex<BTreeMap<Option<u16>, watch::Sender<Orders>>>,
     /// How often this box has been asked to bring some named input.
@@ -255,6 +257,7 @@ impl Shared {
             cutting: Default::default(),
             asking: Turns::default(),
             rounds: Turns::default(),
+            ahead: Turns::default(),
             orders: Mutex::default(),
             named_brings: AtomicU64::default(),
             updates: Answers(Mutex::default()),
