@@ -55,6 +55,12 @@ There it must now ask whether a share is NULL, and its filters, tried with NULL,
 The same tester withdrew one station from a forecast that pools them. The census knew only the columns that the query reads, and only stations with a row in its range. It now goes by the table's whole key, and looks 100 windows further back. Without a key it counts the rows of each time.
 A forecast that turned to a new column also lost its history, which had its counts and was NULL there. A CSV result that lacks one of the present columns now counts as missing.
 
+## Sifting excuses no result that is out of reach
+
+An independent tester (a model) kept two boxes down while a high load entered the history, cut their segment off, and let them return. The shipped forecast sifts, so its lacking pages were excused: it fell from 435 to 121 kW, and the island ended the warning.
+Only a window that is known to have no result is excused now. One that a job could not read, that is listed and not on this box, that the box has in another edition, or that is later than the listing, holds all keys. So does an outdated page of the weather.
+To hold is not enough, since the lacking history could also hide a new overload. An island's scribe now borrows such pages from its neighbours.
+
 ## A station must be remembered, and not looked for
 
 Any look back has an end: 100 windows on the grid, a few on an island, and a day at most, since rows expire. So the log now has a *roster* of the series that each forecast has had, and the briefing takes it to the islands.

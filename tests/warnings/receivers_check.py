@@ -66,6 +66,7 @@ SQL = {
     f" WITH (window_seconds = {WINDOW_S})",
     "pooled": "SELECT feeder, max(kw + temp) AS kw FROM results.load, stations WHERE ts = window_end() GROUP BY 1 HAVING max(kw + temp) > 10",
     "tolerant": "SELECT feeder, sum(kw) > 7 AS is_over, sum(kw) AS n FROM readings GROUP BY 1",
+    "recalled": "SELECT feeder FROM results.load WHERE coalesce(missing_share, 0) < 0.2 GROUP BY 1 HAVING bool_or(kw = 555)",
     "both": "SELECT feeder, sum(kw) + coalesce((SELECT sum(kw) FROM solar), 0) > 10 AS is_over, count(kw) AS n FROM readings GROUP BY 1",
     "direct": "SELECT feeder, sum(kw) > 10 AS is_over, count(kw) AS n FROM readings GROUP BY 1",
 }
@@ -299,6 +300,19 @@ def let_windows_pass(count: int) -> None:
         return dt.datetime.fromisoformat(alert["window"] or iso(0)).timestamp() >= last
 
     eventually(lambda: sum(map(has_judged, listed()["alerts"])) == len(ALERTS))
+
+
+def let_island_judge(box: str, alert: str, count: int) -> None:
+    """Until it has judged so many more windows."""
+    last = last_closed() + count * WINDOW_S
+
+    def has_judged() -> bool:
+        found = listed(f"--node {box}")
+        windows = (it["window"] for it in found["alerts"] if it["schedule"] == alert)
+        judged = dt.datetime.fromisoformat(next(windows, None) or iso(0))
+        return bool(found["island"]) and judged.timestamp() >= last
+
+    eventually(has_judged)
 
 
 Topic = tuple[str, str | None]
@@ -682,15 +696,46 @@ class Warnings(unittest.TestCase):
         time.sleep(3 * WINDOW_S)
         self.isolate(own)
         loads[own] = [3, 3]
-        fallen = last_closed() + 4 * WINDOW_S
-
-        def has_judged() -> bool:
-            found = listed(f"--node {node(FEEDERS[own])['name']}")
-            alert = next(it for it in found["alerts"] if it["schedule"] == "tolerant")
-            return bool(found["island"] and (alert["window"] or "") > iso(fallen))
-
-        eventually(has_judged)
+        let_island_judge(node(FEEDERS[own])["name"], "tolerant", 5)
         self.assertEqual(at_alertmanager(), [("tolerant", own)])
+
+    def test_an_island_borrows_history_that_a_box_lacks_or_else_clears_nothing(
+        self,
+    ) -> None:
+        own, old = WEST if leader() < 6 else NORTH, last_closed() - 1200
+        (ROOT / "old.csv").write_text(f"feeder,meter,ts,kw\n{own},0,{iso(old)},555\n")
+        xorcast("load --table readings old.csv")
+        xorcast(
+            f"schedule backfill --name load --from {iso(old)} --to {iso(old + WINDOW_S)}"
+        )
+        self.set_alert("recalled", "--lookback 1400")
+        last, middle, first = (node(FEEDERS[own] - it) for it in range(3))
+
+        def pages(*boxes: Any) -> list[Path]:
+            folders = (ROOT / "c" / it["data_dir"] / "live-history" for it in boxes)
+            return [page for it in folders for page in it.glob(f"*_{old}_*")]
+
+        def reason() -> str | None:
+            let_island_judge(first["name"], "recalled", 3)
+            self.assertIn(("recalled", own), at_alertmanager())
+            found = listed(f"--node {first['name']}")
+            (warning,) = (it for it in found["firing"] if it["schedule"] == "recalled")
+            return str(warning["unknown"]) if warning["unknown"] else None
+
+        eventually(lambda: ("recalled", own) in at_alertmanager())
+        eventually(lambda: len(pages(first, middle, last)) == 3)
+        time.sleep(2 * WINDOW_S)
+        self.isolate(own)
+        self.assertIsNone(reason())
+        # As if the box that judges, and the one that hands pages out, had been down when that page came.
+        for box in [first, last]:
+            xorcast(f"cluster fault kill {box['name']}")
+            pages(box)[0].unlink()
+            xorcast(f"cluster fault restart {box['name']}")
+        eventually(lambda: len(pages(first, middle, last)) == 3)
+        for page in pages(middle, last, first):
+            page.unlink()
+        self.assertIn("could not read the present rows", reason() or "")
 
     def test_other_boxes_send_over_tls_for_a_leader_that_is_barred(self) -> None:
         make_certificates()

@@ -11,7 +11,7 @@ use xorcast_net::{Class, Service};
 
 use crate::Live;
 
-// 100 is the notes' spray, and 101 to 107, 109, 110, 156 and 157 are these.
+// 100 is the notes' spray, and 101 to 107, 109, 110, 156, 157 and 181 are these.
 pub(crate) trait Request: Cbor + Send + 'static {
     const SERVICE: Service;
     const CLASS: Class = Class::Control;

@@ -1,7 +1,7 @@
 //! What chains of schedules read beside live results: the earlier results that they look back on, and tables of forecasts.
 //! The briefing lists it, and `pages` gets it onto every box's disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 use xorcast_catalog::{RankedSchedule, Rule, State, Table, schedule_behind, window_after};
@@ -44,6 +44,26 @@ pub struct Shelf {
     /// Of forecasts: the first window that has ever had rows.
     #[n(5)]
     pub first_filled: Option<Window>,
+    /// The windows that have rows, but too many to be listed.
+    #[cbor(n(6), default)]
+    pub too_large: BTreeSet<Window>,
+}
+
+impl Shelf {
+    /// Whether a box that has this edition of a window's page, or none, may lack rows that a job would read. Its own live
+    /// result stands for any.
+    pub fn may_have_more(&self, window: Window, kept: Option<u64>) -> bool {
+        match (self.listed.get(&window), kept) {
+            (_, Some(0)) => false,
+            (Some(listed), _) => kept != Some(listed.edition),
+            (None, Some(_)) => true,
+            // A later window may have got its result since the listing.
+            (None, None) => {
+                self.too_large.contains(&window)
+                    || (self.table.is_none() && self.listed.range(window..).next().is_none())
+            }
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
@@ -132,6 +152,7 @@ pub(crate) fn list(state: &State, now_unix_s: i64) -> History {
         });
         match pages {
             Ok(pages) => {
+                shelf.too_large = pages.iter().filter(|it| it.2 > PAGE_BYTES_MAX).map(|it| it.0).collect();
                 shelf.listed = pages.into_iter().filter(|it| it.2 <= PAGE_BYTES_MAX).map(|it| (it.0, it.1)).collect()
             }
             Err(reason) => shelf.obstacle = Some(reason),

@@ -64,6 +64,15 @@ struct WhichLack(#[n(0)] Edition);
 #[derive(Encode, Decode)]
 struct KeepPage(#[n(0)] PageId, #[cbor(n(1), with = "cbor::shared")] Bytes);
 
+#[derive(Encode, Decode)]
+struct LendPage(#[n(0)] PageId);
+
+impl Request for LendPage {
+    const SERVICE: Service = Service(181);
+    const CLASS: Class = Class::Repair;
+    type Reply = Option<Page>;
+}
+
 impl Request for WhichLack {
     const SERVICE: Service = Service(156);
     const CLASS: Class = Class::Repair;
@@ -81,6 +90,7 @@ pub(crate) fn serve(live: &Live) {
         true => Some(live.sort_out_pages().await),
         false => None,
     });
+    live.serve(async |live: Live, LendPage(id)| live.read_page(id).await);
     live.serve(async |live: Live, KeepPage(id, record)| live.disk.put(&id.file(), record).await.is_ok());
 }
 
@@ -206,6 +216,16 @@ impl Live {
         }
     }
 
+    /// A scribe that was down lacks what its neighbours got meanwhile, and an island can get it nowhere else.
+    async fn borrow_page(&self, id: PageId, lacking: &BTreeMap<NodeId, BTreeSet<PageId>>) -> Option<Page> {
+        for node in self.neighbours().into_iter().filter(|it| lacking.get(it).is_none_or(|ids| !ids.contains(&id))) {
+            if let Ok(Some(Some(page))) = tokio::time::timeout(ANSWER_WAIT_MAX, self.call(node, &LendPage(id))).await {
+                return Some(page);
+            }
+        }
+        None
+    }
+
     /// The newest go first. Says whether any could not be had or kept.
     async fn hand_out<F>(
         &self,
@@ -222,7 +242,7 @@ impl Live {
         let hand_out = async |(id, table): (PageId, String)| {
             let record = match self.read_page(id).await {
                 Some(page) => self.seal(page).await,
-                None if self.is_adrift() => return None,
+                None if self.is_adrift() => self.seal(self.borrow_page(id, lacking).await?).await,
                 None => self.seal(tokio::time::timeout(FETCH_WAIT_MAX, fetch(table, id)).await.ok()??).await,
             };
             let nodes = Vec::from_iter(lacking.iter().filter(|it| it.1.contains(&id)).map(|it| *it.0));

@@ -50,6 +50,14 @@ struct Hearing<'a> {
 type Read<'a> = [(Window, Option<&'a Input>, Need)];
 
 impl Hearing<'_> {
+    /// A query that sifts is made to do without a short window, and not without a whole one that is out of reach.
+    fn check_reach(&mut self, table: &str, used: impl IntoIterator<Item = Window>) {
+        let Some(unread) = self.account.unread.get(table) else { return };
+        if let Some(window) = used.into_iter().find(|it| unread.contains(it)) {
+            self.lacks(format!("could not read the present rows of {table} for {window}"));
+        }
+    }
+
     fn lacks(&mut self, what: String) {
         self.witnesses.push(Witness::Lacks(format!("{} {what}", self.name)));
     }
@@ -104,6 +112,7 @@ impl Inquiry<'_> {
             let needs = needs.get(table).into_iter().flatten().copied().chain(std::iter::repeat(Need::Used));
             let all = inputs.iter().zip(needs).map(|((&window, input), need)| (window, input.as_ref(), need));
             let read = Vec::from_iter(all.filter(|it| account.own_time.contains(&it.0) || it.2 != Need::Unused));
+            hearing.check_reach(table, read.iter().map(|it| it.0));
             self.hear_results(&mut hearing, table, &read).await?;
             self.hear_columns(&mut hearing, table, &read).await?;
         }
@@ -226,6 +235,8 @@ impl Inquiry<'_> {
         let needs = self.node.examine_query(query, move |it, query| it.needs(query, &asked)).await?;
         for (table, census) in &censuses {
             let mut used = times[table].iter().zip(&needs[table]).filter(|it| *it.1 != Need::Unused);
+            let window_s = account.forecasts[table].window_s;
+            hearing.check_reach(table, used.clone().map(|it| Window::containing(*it.0, window_s)));
             if let Some((start_unix_s, series)) = used.find_map(|(&time, _)| Some((time, census.lacking(time)?))) {
                 let of = if series.is_empty() { String::new() } else { format!(", of series {}", series.join(", ")) };
                 hearing.lacks(format!("lacks values of table {table:?} for {}{of}", Window { start_unix_s }));

@@ -47,6 +47,8 @@ pub(super) struct Account {
     pub tables_of_readings: usize,
     /// By table, each window that should have had a result.
     pub results: BTreeMap<String, BTreeMap<Window, Option<Input>>>,
+    /// By table, the windows that have rows, or may have, of which it could not read the present ones.
+    pub unread: BTreeMap<String, BTreeSet<Window>>,
     /// By table of results, since when an operator has accepted its counts.
     pub accepted_from: BTreeMap<String, Window>,
     /// The tables for whose windows no receipt speaks.
@@ -327,6 +329,11 @@ fn committed_account(state: &State, lead: &Leadership, job: &Job, input: Option<
         may_lack_readings: tables_of_readings > 0 && (is_short || gaps.leaves_out_files() || !gaps.expired.is_empty()),
         tables_of_readings,
         results,
+        unread: gaps
+            .results
+            .iter()
+            .map(|(table, it)| (table.clone(), it.unreadable.iter().copied().collect()))
+            .collect(),
         accepted_from,
         forecasts,
         input,
@@ -355,6 +362,7 @@ fn live_account(node: &Node, made: &Made) -> Result<Account> {
         may_lack_readings: made.recipe.is_none(),
         tables_of_readings: node.tables_of_readings(of),
         results: BTreeMap::new(),
+        unread: BTreeMap::new(),
         accepted_from: BTreeMap::new(),
         forecasts: BTreeMap::new(),
         input: None,
@@ -363,6 +371,12 @@ fn live_account(node: &Node, made: &Made) -> Result<Account> {
     account.input = Some(PinnedInput { query: query.clone(), files: BTreeMap::new(), results: BTreeMap::new() });
     for (table, windows) in inputs {
         let shelf = briefing.history.get(table);
+        let is_unread = |&(&window, rows): &(&Window, &Option<Rows>)| match rows {
+            Some(Rows::Live(_)) => false,
+            Some(Rows::Kept { id, .. }) => shelf.is_none_or(|it| it.may_have_more(window, Some(id.edition))),
+            None => shelf.is_none_or(|it| it.may_have_more(window, None)),
+        };
+        account.unread.insert(table.clone(), windows.iter().filter(is_unread).map(|it| *it.0).collect());
         if let Some(source) = schedule_behind(table) {
             let input = |rows: &Rows| match *rows {
                 Rows::Live(ref made) => Input { ground: Ground::Live(made.clone()), is_provisional: true },
