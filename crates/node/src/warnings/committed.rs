@@ -31,8 +31,9 @@ pub(super) async fn follow(node: &Node, mut lead: Leadership, post: Post<'_>) {
     let mut inquiry =
         Inquiry { node, all: post.all, terms: &terms, lead: Some(lead.clone()), histories: Default::default() };
     loop {
-        let newest = lead.state(|state| newest(state, name));
-        let Some((window, _)) = newest.filter(|_| newest != judged) else {
+        // Shares that were unknown may be known once the leader has examined the counts.
+        let newest = lead.state(|state| Some((newest(state, name)?, state.stamp_of_examinations())));
+        let Some(&((window, _), _)) = newest.as_ref().filter(|_| newest != judged) else {
             tokio::join!(lead.changed(), sleep(LOOK_INTERVAL));
             continue;
         };
