@@ -28,6 +28,18 @@ A chain without a lookback keeps nothing.
 
 On 3 x 3 boxes of one busy machine, with 450 feeders and about 680 windows of history, each box kept 6.0 MB of disk in 1,488 files. An island's warning reached Alertmanager 3.9 and 4.0 s after the close in two runs, of which 3 s is the grace.
 
+## From the close to a warning
+
+`tools/warning_bench.py` streams readings with `ack=box`, keeps 676 results of 600 feeders, and times each window's new overload until Alertmanager has it. The chain is load, forecast and overload, in a forecaster's own SQL, on segments of 20 Mbit/s.
+Each warning's peak was checked, and no other feeder fired. The times include 2 s of lateness, and on an island 3 s of grace.
+
+| Boxes | Rows in a window | Windows | Grid: median; worst | Island: median; worst |
+|---|---|---|---|---|
+| 4 x 25, one thread each | 18,000 | 5 and 5 | 13.4; 15.1 s | 5.4; 6.6 s |
+| 4 x 4, a lightly optimised build | 90,000 | 3 and 3 | 5.3; 5.8 s | 4.3; 4.4 s |
+
+The targets are 5 s and 10 s, with 26 million rows. So the grid misses its own, even with few rows. Both ran on 32 cores that other work kept at a load of 60 to 200, and where the grid's time goes was not traced.
+
 ## A wrong guess
 
 The copy of the weather seemed to be only for islands. But a file lies on one segment, so it was the rest of the grid that lost its forecast when that segment was cut off, and missed every warning.
