@@ -183,7 +183,7 @@ pub async fn send<T: Cbor>(context: &Context, leader: NodeId, trip: &Mutex<Trip>
         let lags = async {
             // Another errand may find that out sooner.
             let found_out = async {
-                while link.keeps_pace(gatherer) || (switches > 0 && link.is_up(gatherer)) {
+                while if are_all_busy || switches > 0 { link.is_up(gatherer) } else { link.keeps_pace(gatherer) } {
                     sleep(context.pace.heartbeat).await;
                 }
             };

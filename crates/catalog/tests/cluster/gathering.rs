@@ -97,6 +97,28 @@ async fn a_receipt_that_waits_at_a_lost_gatherer_follows_its_file_at_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_box_whose_neighbours_have_all_straggled_asks_one_gatherer() {
+    let cluster = with_table(3, 8, 1).await;
+    let (boxes, asked) = (far_segment(&cluster), Arc::new(Mutex::new(BTreeSet::new())));
+    let (node, busy) = (boxes[4], &boxes[..3]);
+    for &gatherer in busy {
+        cluster.network.pause(gatherer);
+        cluster.links[&node].straggles(gatherer).await;
+        cluster.network.resume(gatherer);
+        cluster.network.intercept(gatherer, |service, handler| {
+            let asked = asked.clone();
+            Arc::new(move |from, request| {
+                asked.lock().extend((service == Service(16) && from == node).then_some(gatherer));
+                handler(from, request)
+            })
+        });
+    }
+    sleep(Duration::from_millis(500)).await;
+    deliver_from(&cluster, &[node], 0).await;
+    assert_eq!(*asked.lock(), [busy[0]].into());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_box_that_has_slept_through_an_election_is_told_of_it() {
     let mut cluster = with_table(4, 10, 1).await;
     let (node, old) = (far_segment(&cluster)[3], cluster.leader());
