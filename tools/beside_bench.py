@@ -143,12 +143,15 @@ class Grid:
     def take_in(self, table: str, window: int, files: range = range(FILES)) -> None:
         for file in files:
             self.deliver(table, window, file)
-            while any(it.is_file() for it in self.folder.glob(f"c/spool/*/{table}/*")):
+            while any(
+                it.is_file() for it in self.folder.glob(f"c/spool/*/{table}/**/*")
+            ):
                 time.sleep(0.05)
 
-    def set_schedule(self, window: int, options: str = "") -> None:
+    def set_schedule(self, window: int, windows: int = 0) -> None:
         self.run(
-            f"schedule set --name load --sql {self.args.data}/job.sql --from {iso(window)} --deadline 120 {options}"
+            f"schedule set --name load --sql {self.args.data}/job.sql --from {iso(window)} --deadline 120 "
+            f"--lookback {windows * self.window_s}"
         )
 
     def close(self, window: int) -> float:
@@ -203,7 +206,7 @@ def lookback(start: Start, args: Any, figures: Figures) -> None:
             grid.create("readings", [*earlier, window])
             for it in earlier:
                 grid.take_in("readings", it)
-            grid.set_schedule(window, f"--lookback {count * grid.window_s}")
+            grid.set_schedule(window, count)
             grid.take_in("readings", window, range(FILES - 1))
             figures[f"lookback of {count} windows, s"].append(grid.close(window))
             grid.check_result()
