@@ -268,6 +268,22 @@ async fn a_round_that_loses_owners_leaves_the_job_nothing_to_rebuild() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn on_a_thin_link_the_last_files_need_no_second_trip_whatever_they_cost_to_decode() {
+    for (bits_per_second, is_shuffled) in [(20_000_000, false), (200_000_000, true)] {
+        let closes_at = Instant::now() + Duration::from_secs(60);
+        let mut open = Open::start(Setup { bits_per_second, ..SETUP }, "filter").await;
+        open.closes_at = Some(closes_at);
+        open.fill().await;
+        open.round().await;
+        tokio::time::sleep_until(closes_at).await;
+        open.deliver((0..4).flat_map(|_| 0..16), 800).await;
+        let stats = open.job().await;
+        let in_cell = counted(&stats, "shuffle_sent") + counted(&stats, "pulled_in_cell");
+        assert!(counted(&stats, "reused") > 0 && (in_cell > 0) == is_shuffled, "{bits_per_second}: {stats:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn many_files_that_every_box_would_have_to_decode_are_shuffled_in_their_cell() {
     for (deliveries, is_shuffled) in [(1, false), (4, true)] {
         let mut open = Open::start(SETUP, "filter").await;

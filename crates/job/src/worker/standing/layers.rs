@@ -14,6 +14,7 @@ use xorcast_model::engine::{Query, Slots};
 use xorcast_model::{Digest, SegmentId, wire};
 use xorcast_vault::Broadcast;
 
+use super::maps::decoded_bytes_max;
 use super::state::Standing;
 use crate::batches::Dealing;
 use crate::contents::{Contents, take_all};
@@ -219,8 +220,11 @@ pub fn overhear(worker: &Shared, broadcast: &Broadcast<'_>) {
             let heard = worker.caches.overheard.add((key, input, broadcast.object.digest), broadcast.chunks.to_vec());
             standing.hearing.send_modify(|hearing| hearing.note(input, broadcast));
             let mapper = standing.planner.clone();
+            let bytes_max = decoded_bytes_max(&mapper.env, standing.hearing.borrow().has_closed());
             standing.planner.spawn(async move {
-                Outcome::Ok(heard.map(&mapper.env.cpu, mapper.engine().await?.clone(), input, has_slots).await?)
+                Outcome::Ok(
+                    heard.map(&mapper.env.cpu, mapper.engine().await?.clone(), input, has_slots, bytes_max).await?,
+                )
             });
         }
     }
@@ -295,7 +299,9 @@ impl Shared {
             }
         };
         let engine = planner.engine().await.ok()?;
-        let maps = heard.iter().map(|(input, it)| it.map(&planner.env.cpu, engine.clone(), *input, has_slots));
+        let bytes_max = decoded_bytes_max(&planner.env, standing.hearing.borrow().has_closed());
+        let maps =
+            heard.iter().map(|(input, it)| it.map(&planner.env.cpu, engine.clone(), *input, has_slots, bytes_max));
         Some(MapOutput::of_standing(engine.clone(), has_slots, try_join_all(Vec::from_iter(maps)).await.ok()?))
     }
 }

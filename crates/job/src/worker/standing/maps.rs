@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -10,9 +11,20 @@ use tokio::sync::OnceCell;
 use xorcast_model::engine::{EngineError, Mapped, SLOTS, Slots, Stage};
 use xorcast_model::{Cpu, Digest};
 
+use crate::Env;
+
 const OVERHEARD_OBJECTS_MAX: usize = 512;
 /// Between two rounds. Every box of a cell would decode the same rows, and beyond this a coded wave is quicker.
 const DECODED_BYTES_MAX: usize = 1 << 20;
+/// Where those bytes take so long to come, a box decodes files as fast as it hears them.
+const SLOW_AIRTIME_MIN: Duration = Duration::from_millis(250);
+
+/// A thin link's last files are decoded whatever their size: that overlaps their broadcasts, and a wave would follow those.
+/// Further schedules would multiply the work.
+pub fn decoded_bytes_max(Env { link, cpu, .. }: &Env, has_closed: bool) -> usize {
+    let is_thin = link.airtime(link.grid().segment_of(link.id()), DECODED_BYTES_MAX as u64) >= SLOW_AIRTIME_MIN;
+    if has_closed && is_thin && !cpu.is_background() { usize::MAX } else { DECODED_BYTES_MAX }
+}
 
 /// The output of one call of the map.
 #[derive(Clone)]
@@ -186,12 +198,13 @@ impl Heard {
         stage: Arc<dyn Stage>,
         input: u16,
         has_slots: bool,
+        decoded_bytes_max: usize,
     ) -> Result<Mapping, EngineError> {
         let map = async || {
             let (chunks, decoded_bytes) = (self.chunks.lock().clone(), self.decoded_bytes.clone());
             let map = move || {
                 let bytes = stage.bytes_to_decode(input.into(), &chunks)?;
-                let is_cheap = bytes == 0 || decoded_bytes.fetch_add(bytes, Relaxed) + bytes <= DECODED_BYTES_MAX;
+                let is_cheap = bytes == 0 || decoded_bytes.fetch_add(bytes, Relaxed) + bytes <= decoded_bytes_max;
                 is_cheap.then(|| Mapping::weighed(stage.map(input.into(), &chunks)?, has_slots)).transpose()
             };
             cpu.heavy(map).await
