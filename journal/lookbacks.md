@@ -18,3 +18,16 @@ Two scans' times may meet if the same was done to both. Any other meeting, or a 
 `lag`, running sums and `ASOF JOIN` name no distance, and the manual's recipes use them within one window. They are asked about only if their time has one value in a window, or a later test for `window_start()` shows that earlier rows were expected.
 
 The lookback is worked out only by `schedule set`. A window that runs again keeps what it had, and is never refused.
+
+## Rounds over a range
+
+A schedule with a lookback or `--every` had no rounds, so all its windows were shuffled after the close: 34 s for 2.7, on one segment of 25 boxes at 20 Mbit/s with a lookback of four windows.
+
+| Option | Outcome |
+|---|---|
+| One series that slides, and drops its oldest window's layers | Not built. It would save the air of the earlier windows too. But a revision of the last window and the open one's rounds would undo each other, and `window_start()` changes the plan |
+| **A series for each window, whose first round takes in the earlier windows** | Chosen. The air is the same as before, and is used while the window is open |
+| The same loop as other rounds | A first round of 27 s would hold up the live figures of other schedules, so ranges have a loop of their own |
+| Let such rounds borrow | They would take the main job's series for their lender, which has a fifth of their rows. So they never do |
+
+A range has rounds only if its rows take a quarter of what a box keeps for all schedules, so that it does not push out the first schedule's. The first round waits for the window's own first files.

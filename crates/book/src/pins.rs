@@ -10,7 +10,7 @@ use xorcast_model::{Object, OwnWindow, Window};
 
 use crate::ranges::{Asker, Extent};
 use crate::{
-    Bundle, Gaps, Job, Pin, Refusal, Schedule, State, Submission, WithFiles, is_query_id, results_definition,
+    Bundle, Gaps, Job, Pin, RankedSchedule, Refusal, State, Submission, WithFiles, is_query_id, results_definition,
     schedule_behind, window_after,
 };
 
@@ -71,13 +71,14 @@ impl WithFiles<'_> {
     }
 
     /// What the schedule's job for this window would pin now.
-    pub fn input_so_far(&self, schedule: &Schedule, window: Window, now_unix_ms: i64) -> Result<PinnedInput, Refusal> {
+    pub fn input_so_far(&self, of: &RankedSchedule, window: Window, now_unix_ms: i64) -> Result<PinnedInput, Refusal> {
+        let (schedule, range) = (&of.schedule, of.range(window));
         let (mut tables, mut files) = (Vec::new(), BTreeMap::new());
         for name in &schedule.tables {
             let table = self.input.table(name).ok_or_else(|| Refusal::NoTable(name.clone()))?;
             let own = match self.input.lookup_version(name, None) {
                 Some((_, version)) => version.files.clone(),
-                None => self.files_in(name, &[window].into()),
+                None => self.files_in(name, &self.windows_read(name, &[window].into(), range.as_ref())),
             };
             tables.push(QueryTable {
                 name: name.clone(),

@@ -95,6 +95,8 @@ pub struct Series {
     pub is_sample: bool,
     /// There is no time left to shuffle the rows again by another key.
     pub is_hurried: bool,
+    /// It reads windows that no other series has, so its rounds never borrow.
+    pub reads_a_range: bool,
     /// The boxes keep its work at least so long, unless they are told to forget it.
     pub lasts: Duration,
     /// The files that come from then on are the last. The segments take those in by themselves, without waiting for the job.

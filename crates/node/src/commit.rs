@@ -143,7 +143,7 @@ async fn compute(node: &Node, lead: &Leadership, job: &Job, turn: &Turn) -> Resu
     loop {
         // On the job's own threads, so that the first schedule never waits behind a query over a day.
         let input = input_of(node, lead, job).await?;
-        let scheduled = job.schedule.as_deref().zip(job.windows.last().copied()).filter(|_| job.pin.range.is_none());
+        let scheduled = job.schedule.as_deref().zip(job.windows.last().copied()).filter(|_| job.pin.results.is_empty());
         let pinned_results = input.results.clone();
         let hindrance = Hindrance { node, lead, job };
         let shunned = hindrance.needless(&input);

@@ -6,7 +6,8 @@ use tokio::sync::watch;
 use xorcast_catalog::{File, PinnedInput};
 use xorcast_ingest::topic;
 use xorcast_job::{JobSpec, Series};
-use xorcast_model::{Digest, Window};
+use xorcast_model::engine::Query;
+use xorcast_model::{Digest, OwnWindow, Window};
 use xorcast_schedule::series_name;
 
 use crate::Node;
@@ -25,7 +26,7 @@ impl Node {
             name: series_name(schedule, window),
             topics: (input.files.iter())
                 .filter(|(_, files)| self.worker.can_overhear(delivery_bytes(files)))
-                .map(|(table, _)| (table.clone(), topic(table, window)))
+                .map(|(table, _)| (table.clone(), topic(table, self.last_window(&input.query, table, window))))
                 .collect(),
             origins: BTreeSet::from_iter(input.files.values().flatten().map(|file| file.node)).len(),
             always_overhears: self.policy.always_overhears,
@@ -48,6 +49,17 @@ impl Node {
             earlier_output: Vec::new(),
             turn_max: None,
             shunned: BTreeSet::new(),
+        }
+    }
+
+    /// That of the table's last files before a schedule's window closes.
+    fn last_window(&self, query: &Query, table: &str, window: Window) -> Window {
+        let table = query.tables.iter().find(|it| it.name == table);
+        match (&query.window, table.and_then(|it| self.engine.parse_table(&it.definition).ok())) {
+            (Some(OwnWindow::Between(own)), Some(table)) if table.window_s > 0 => {
+                window.max(Window::containing(own.end.start_unix_s - 1, table.window_s))
+            }
+            _ => window,
         }
     }
 }

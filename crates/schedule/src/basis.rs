@@ -12,7 +12,6 @@ use xorcast_model::{Digest, Moment, NodeId, Object, SegmentId, Window, wire};
 use crate::close::{Nearness, nearness};
 use crate::cutoff::Alarm;
 use crate::deadline::Deadline;
-use crate::rounds::LOOK_INTERVAL;
 use crate::{Scheduler, series_name};
 
 /// Until then the log may well come back, so an island has rounds only if somebody asks for their results.
@@ -107,15 +106,15 @@ impl Basis<'_> {
     pub async fn input(
         self,
         scheduler: &Scheduler,
-        schedule: &Schedule,
+        of: &RankedSchedule,
         window: Window,
         now_unix_ms: i64,
         needs_names: bool,
     ) -> Option<Input> {
-        let (lead, schedule) = match self {
-            Self::Log(lead) => (lead, schedule.clone()),
+        let (lead, of) = match self {
+            Self::Log(lead) => (lead, of.clone()),
             Self::Island(island) => {
-                let gathered = island.input(schedule, window, now_unix_ms).await?;
+                let gathered = island.input(&of.schedule, window, now_unix_ms).await?;
                 // It may take a moment until the poor ones are passed over.
                 let read = BTreeSet::from_iter(gathered.files.values().flatten().map(|file| file.segment));
                 let unfit = &scheduler.lookout.poor_segments() - &read;
@@ -123,10 +122,10 @@ impl Basis<'_> {
             }
         };
         let gather = move |state: &xorcast_catalog::WithFiles<'_>| {
-            let input = state.input_so_far(&schedule, window, now_unix_ms).ok()?;
+            let input = state.input_so_far(&of, window, now_unix_ms).ok()?;
             let is_lookup = |name: &&String| state.input().table(name).is_some_and(|it| it.is_lookup);
             let named = |name: &String| if needs_names { state.input().named_files(name, window) } else { Vec::new() };
-            let files = schedule.tables.iter().filter(|it| !is_lookup(it)).map(|it| (it.clone(), named(it)));
+            let files = of.schedule.tables.iter().filter(|it| !is_lookup(it)).map(|it| (it.clone(), named(it)));
             Some(Gathered { input, files: BTreeMap::from_iter(files) })
         };
         let gathered = lead.study_files(gather).await.ok()??;
@@ -176,9 +175,9 @@ impl Basis<'_> {
     /// Resolves once work over this input waits for a poor segment. The boxes are asked what is overdue if it takes long.
     pub async fn until_held_up(self, scheduler: &Scheduler, input: &Input) {
         sleep(ROUND_PATIENCE.mul_f64(scheduler.link.slowness())).await;
-        while scheduler.lookout.poor_segments().is_subset(&input.unfit) {
-            scheduler.lookout.raise(Alarm::Slow);
-            sleep(LOOK_INTERVAL).await;
+        tokio::select! { biased;
+            () = scheduler.lookout.until_poor_besides(input.unfit.clone()) => {}
+            () = scheduler.lookout.keep_raised(Alarm::Slow) => {}
         }
     }
 

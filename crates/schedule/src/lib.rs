@@ -21,6 +21,7 @@ mod pace;
 mod pages;
 mod progress;
 mod publisher;
+mod ranges;
 mod rounds;
 mod sample;
 mod submitter;

@@ -19,7 +19,7 @@ use crate::cutoff::Alarm;
 use crate::pace::{Outlook, Pace};
 use crate::publisher::{Publisher, Rounds};
 use crate::turn::{Break, Turn};
-use crate::{RECENT_WINDOWS, Scheduler, sample};
+use crate::{RECENT_WINDOWS, Scheduler, ranges, sample};
 
 pub(crate) const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 const READERS_LOOK_INTERVAL: Duration = Duration::from_millis(500);
@@ -79,7 +79,33 @@ struct Progress {
 
 async fn run_in_turn(scheduler: &Scheduler, basis: Basis<'_>, shift: &Shift, worker: &Worker, places: Range<usize>) {
     let lane = Lane { scheduler, basis, shift, worker, places, publishers: Mutex::default() };
-    tokio::join!(biased; tend_open_windows(&lane), tend_closed_windows(&lane));
+    tokio::join!(biased; tend_open_windows(&lane), tend_closed_windows(&lane), tend_ranges(&lane));
+}
+
+/// A range's first round is long, and no live figures may wait for it.
+async fn tend_ranges(&Lane { scheduler, basis, worker, ref places, .. }: &Lane<'_>) {
+    let mut paces = BTreeMap::<String, (Window, Progress)>::new();
+    loop {
+        sleep(LOOK_INTERVAL).await;
+        let schedules = basis.schedules(scheduler);
+        paces.retain(|name, _| schedules.iter().any(|it| it.name == *name));
+        for place in (places.start..places.end.min(schedules.len())).filter(|&it| !schedules[it].reach.is_one_window())
+        {
+            let Some(now_unix_ms) = basis.unix_ms(scheduler).await else { break };
+            let (schedules, of) = (&schedules[..=place], &schedules[place]);
+            let window = Window::containing(now_unix_ms / 1000, of.schedule.window_s);
+            if window >= of.schedule.from
+                && ranges::stock(scheduler, basis, of, window).is_some_and(|it| it.wants_rounds)
+            {
+                let (own, progress) = paces.entry(of.name.clone()).or_insert_with(|| (window, Progress::default()));
+                if std::mem::replace(own, window) != window {
+                    *progress = Progress::default();
+                }
+                let turn = Turn { scheduler, basis, worker, schedules, began: (Instant::now(), now_unix_ms) };
+                round_if_due(&turn, window, progress, false, &|| false).await;
+            }
+        }
+    }
 }
 
 async fn tend_closed_windows(&Lane { scheduler, basis, shift, worker, ref places, ref publishers }: &Lane<'_>) {
@@ -115,7 +141,7 @@ async fn tend_open_windows(&Lane { scheduler, basis, shift, worker, ref places, 
         }
         for place in places.start..places.end.min(schedules.len()) {
             let Some(now_unix_ms) = basis.unix_ms(scheduler).await else { break };
-            let kept = recent_series(basis, &schedules, now_unix_ms);
+            let kept = recent_series(scheduler, basis, &schedules, now_unix_ms);
             worker.retain_series(&kept);
             paces.retain(|series, _| kept.contains(series));
             let turn = Turn {
@@ -173,7 +199,11 @@ async fn round_if_due(
     must_make_way: &(impl Fn() -> bool + Sync),
 ) -> Option<Input> {
     let (Turn { scheduler, basis, worker, .. }, RankedSchedule { name, schedule, .. }) = (turn, turn.ranked());
-    let ((changed_at, bytes), series) = (basis.last_change(schedule, window).await, basis.series(name, window));
+    let (stock, series) = (ranges::stock(scheduler, *basis, turn.ranked(), window), basis.series(name, window));
+    let (changed_at, bytes) = match &stock {
+        Some(stock) => (stock.changed_at, stock.bytes),
+        None => basis.last_change(schedule, window).await,
+    };
     let outlook = Outlook {
         changed_at,
         bytes,
@@ -197,6 +227,7 @@ async fn round_if_due(
     let round = |mut spec: JobSpec| {
         if let Some(series) = &mut spec.series {
             (series.is_hurried, series.always_overhears) = (is_hurried, series.always_overhears || is_air_short);
+            series.reads_a_range = stock.is_some();
             series.closes_in = (outlook.close_unix_ms - turn.unix_ms()).try_into().ok().map(Duration::from_millis);
             series.lasts = Duration::from_millis(
                 (outlook.close_unix_ms - now_unix_ms + RECENT_WINDOWS as i64 * outlook.window_ms).unsigned_abs(),
@@ -234,12 +265,22 @@ fn airtimes(link: &Link, input: &PinnedInput) -> BTreeMap<Option<SegmentId>, Dur
 }
 
 /// Of the open windows, and of those in which late rows should cost only what they change.
-fn recent_series(basis: Basis<'_>, schedules: &[RankedSchedule], now_unix_ms: i64) -> BTreeSet<Digest> {
+fn recent_series(
+    scheduler: &Scheduler,
+    basis: Basis<'_>,
+    schedules: &[RankedSchedule],
+    now_unix_ms: i64,
+) -> BTreeSet<Digest> {
     let mut recent = BTreeSet::new();
     for ranked @ RankedSchedule { name, schedule, .. } in schedules {
         let window =
             |back| Window::containing(now_unix_ms / 1000 - back * i64::from(schedule.window_s), schedule.window_s);
-        let windows = (0..=RECENT_WINDOWS as i64).map(window).filter(|&it| ranked.range(it).is_none());
+        // Ranges overlap, so only the last closed one stays.
+        let is_kept = |&back: &i64| {
+            ranked.reach.is_one_window()
+                || back <= 1 && ranges::stock(scheduler, basis, ranked, window(back)).is_some_and(|it| it.is_kept)
+        };
+        let windows = (0..=RECENT_WINDOWS as i64).filter(is_kept).map(window);
         recent.extend(windows.map(|it| basis.series(name, it)));
     }
     recent

@@ -43,7 +43,7 @@ impl Turn<'_> {
     }
 
     pub async fn input(&self, window: Window, needs_names: bool) -> Option<Input> {
-        self.basis.input(self.scheduler, &self.ranked().schedule, window, self.unix_ms(), needs_names).await
+        self.basis.input(self.scheduler, self.ranked(), window, self.unix_ms(), needs_names).await
     }
 
     /// Runs a round or a job. `None` if it has come to a [`Break`].

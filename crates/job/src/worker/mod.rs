@@ -179,6 +179,11 @@ impl Worker {
         bytes <= overheard_bytes_max(self.0.env.resources.scratch.budget().limit_bytes()) as u64
     }
 
+    /// Of the rows of its own keys, for all series together.
+    pub fn kept_bytes_max(&self) -> u64 {
+        kept_bytes_max(self.0.env.resources.scratch.budget().limit_bytes()) as u64
+    }
+
     /// `None` unless the series borrows. It then has a round's work whenever this changes.
     pub fn lender_generation(&self, series: Digest) -> Option<u32> {
         self.0.led.lender_generation(series)

@@ -147,7 +147,11 @@ impl Lookout {
 
     /// Resolves once a segment is poor that was not at this call.
     pub fn until_more_are_poor(&self) -> impl Future<Output = ()> + use<> {
-        let (known, mut findings) = (self.poor_segments(), self.findings.subscribe());
+        self.until_poor_besides(self.poor_segments())
+    }
+
+    pub(crate) fn until_poor_besides(&self, known: BTreeSet<SegmentId>) -> impl Future<Output = ()> + use<> {
+        let mut findings = self.findings.subscribe();
         async move { drop(findings.wait_for(|it| !it.poor.is_subset(&known)).await) }
     }
 
@@ -163,6 +167,14 @@ impl Lookout {
     /// It must be raised again and again, for as long as its cause lasts.
     pub(crate) fn raise(&self, alarm: Alarm) {
         self.alarms.lock()[alarm as usize] = Some(Instant::now());
+    }
+
+    /// Never returns.
+    pub(crate) async fn keep_raised(&self, alarm: Alarm) {
+        loop {
+            self.raise(alarm);
+            sleep(ALARM_LASTS / 4).await;
+        }
     }
 
     /// That one, or a worse.

@@ -47,7 +47,9 @@ impl Run<'_> {
         let own = self.job.series.as_ref().map(|series| series.name);
         // Rounds make for a sooner result, so the first schedule never gives them up.
         let prefers_own = match own {
-            Some(_) if self.is_round => !self.env.cpu.is_background(),
+            Some(_) if self.is_round => {
+                !self.env.cpu.is_background() || self.job.series.iter().any(|it| it.reads_a_range)
+            }
             Some(series) => {
                 self.inherit(series).await;
                 !self.worker.led.stages_of(series).is_empty()
