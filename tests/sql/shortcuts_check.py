@@ -102,6 +102,9 @@ def setUpModule() -> None:
             f"CREATE TABLE {table} (k VARCHAR, i BIGINT, ts TIMESTAMP, j INTEGER) WITH (window_seconds = {window_s})"
         )
         xorcast(f"table create --cluster c --schema {table}.sql")
+    (ROOT / "wide.sql").write_text(
+        (ROOT / "old.sql").read_text().replace("old", "wide")
+    )
     # Dense readings are stored in runs, and sparse ones are not.
     dense = [it + second for it in OLD_WINDOWS for second in range(30, 90)]
     (ROOT / "old").mkdir()
@@ -134,10 +137,10 @@ class Shortcuts(unittest.TestCase):
             f"SELECT k, i % 5 AS i, max(ts) AS ts, {totals} FROM ({rows}) GROUP BY 1, 2"
         )
 
-    def schedule(self, sql: str, first: int) -> str:
+    def schedule(self, sql: str, first: int, **reach: int) -> str:
         name = f"s{uuid.uuid4().hex[:8]}"
         request = {"name": name, "sql": sql, "from": iso(first), "lookback_s": 0}
-        call("POST", "/v1/schedules", json=request)
+        call("POST", "/v1/schedules", json=request | reach)
         self.addCleanup(xorcast, f"schedule remove --cluster c --name {name}")
         return name
 
@@ -151,6 +154,35 @@ class Shortcuts(unittest.TestCase):
             self.assertEqual(call("POST", "/v1/sql", json=request).text, wanted, sql)
             small += call("GET", "/v1/jobs").json()[0]["job_id"] == job["job_id"]
         self.assertTrue(small)
+
+    def test_sifted_queries(self) -> None:
+        """The table is too large for a small query, and gains files between two turns of the same queries."""
+        (ROOT / "wide").mkdir()
+        xorcast("table create --cluster c --schema wide.sql")
+        tests = ["i = 7", "i IN (3, 500, 1999, 4000)", "k = 'b' AND (i = 1 OR i = 4)"]
+        queries = [self.query("wide", it) for it in tests * 4]
+
+        def ask(box: int) -> None:
+            """On a busy machine some take too long, and become jobs."""
+            jobs = {it["job_id"] for it in call("GET", "/v1/jobs").json()}
+            for sql in queries:
+                request = {"sql": sql, "windows": [iso(START)], "provisional": True}
+                answer = call("POST", "/v1/sql", box, json=request).text
+                self.assertEqual(answer, reference(sql, "wide", "wide"), sql)
+            newest = call("GET", "/v1/jobs").json()
+            fresh = [it for it in newest if it["job_id"] not in jobs]
+            self.assertLess(len(fresh), len(queries) / 2)
+
+        for turn, (meters, seconds) in enumerate([(900, 300), (30_000, 2), (50, 9)]):
+            times = [START + 300 * turn + it for it in range(seconds)]
+            (ROOT / f"wide/{turn}.csv").write_text(readings(range(meters), times))
+            file = f"--table wide --window {iso(START)} wide/{turn}.csv"
+            xorcast(f"ingest --cluster c --node n00{turn} {file}")
+            ask(0)
+        # A box that has kept nothing asks while a holder is away.
+        xorcast("cluster fault --cluster c kill n003")
+        self.addCleanup(xorcast, "cluster fault --cluster c restart n003")
+        ask(1)
 
     def test_batched_backfills_and_filters_in_volumes(self) -> None:
         for test in ["true", "ts >= window_start() + INTERVAL '20 seconds'"] * 2:
@@ -176,9 +208,9 @@ class Shortcuts(unittest.TestCase):
                 }
                 self.assertEqual(len(answers), 1, f"{condition} over {sql}")
 
-    def feed_a_window(self) -> tuple[int, int]:
-        """Gives its start and its rows, once it has closed."""
-        window = (int(time.time()) // LIVE_WINDOW_S + 1) * LIVE_WINDOW_S
+    def feed_a_window(self, window: int = 0) -> tuple[int, int]:
+        """Gives its start and its rows, once it has closed. By default it is the next."""
+        window = window or (int(time.time()) // LIVE_WINDOW_S + 1) * LIVE_WINDOW_S
         (ROOT / str(window)).mkdir()
         rows = 0
         for at in range(window, window + 8, 2):
@@ -208,6 +240,28 @@ class Shortcuts(unittest.TestCase):
             if reused:
                 return
         self.fail("no schedule had a round")
+
+    def test_rounds_with_a_lookback_or_a_longer_window(self) -> None:
+        every_s = 2 * LIVE_WINDOW_S
+        first = int(time.time()) // every_s * every_s
+        reaches = [{"lookback_s": LIVE_WINDOW_S}, {"every_s": every_s}] * 2
+        queries = [self.query("live") for _ in reaches]
+        names = [self.schedule(sql, first, **it) for sql, it in zip(queries, reaches)]
+        had_rounds = set()
+        for _ in range(10):
+            # Two windows in a row, which are one of the longer ones.
+            time.sleep(-(time.time() + LIVE_WINDOW_S / 2) % every_s)
+            start = int(time.time()) // every_s * every_s + every_s
+            rows = sum(self.feed_a_window(start + it)[1] for it in [0, LIVE_WINDOW_S])
+            for file in ROOT.glob(f"{start + LIVE_WINDOW_S}/*"):
+                file.rename(ROOT / str(start) / file.name)
+            for name, sql, reach in zip(names, queries, reaches):
+                job, output = result(name, start + reach.get("lookback_s", 0), rows)
+                self.assertEqual(output, reference(sql, "live", str(start)), sql)
+                had_rounds |= set(reach) if job["counts"].get("rounds") else set()
+            if had_rounds == {"lookback_s", "every_s"}:
+                return
+        self.fail(f"only {had_rounds} had rounds")
 
     def test_borrowing(self) -> None:
         first = int(time.time()) // LIVE_WINDOW_S * LIVE_WINDOW_S

@@ -1,20 +1,24 @@
 //! What a query would pin, for a box that answers it by itself. Nothing is written to the log.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use minicbor::{Decode, Encode};
-use xorcast_input::Totals;
-use xorcast_model::{Digest, Moment, cbor};
+use xorcast_input::{File, Totals};
+use xorcast_model::{Digest, Moment, Object, cbor};
 
 use crate::ranges::ALL_TIME;
 use crate::{Job, Pin, PinnedInput, RankedSchedule, Refusal, State, Submission, WithFiles, schedule_behind};
 
 /// Of readings and lookup tables together. More are better read where they lie.
-const FILES_MAX: u64 = 200;
-const ROWS_MAX: u64 = 250_000;
-const BYTES_MAX: u64 = 2 << 20;
+const FETCHED_MAX: Totals = Totals { files: 200, rows: 250_000, bytes: 2 << 20 };
+/// Of tables whose holders pick out a few rows. The box that asks keeps a list of their objects, and names each chunk.
+const SIFTED_MAX: Totals = Totals { files: 4_000, rows: 100_000_000, bytes: 256 << 20 };
 /// Of outputs and volumes.
 const BUNDLES_MAX: usize = 2_000;
 /// Before and after a close, and at most a tenth and a half of a window.
 const PRESSED_MS_MAX: [i64; 2] = [2_000, 60_000];
+
+type Page = (Digest, Option<Vec<Object>>);
 
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct Glance {
@@ -28,6 +32,10 @@ pub struct Glance {
     /// The first schedule's window is closing, or has just closed and has no result yet.
     #[cbor(n(3), default)]
     pub is_pressed: bool,
+    /// In place of the files of each table that is to be sifted: pages of their objects, each with its digest. A page that the
+    /// asker knows is left out.
+    #[cbor(n(4), default)]
+    pub pages: BTreeMap<String, Vec<Page>>,
 }
 
 impl Glance {
@@ -41,6 +49,16 @@ impl Glance {
 impl WithFiles<'_> {
     /// It refuses what `Submit` would. `None` if the input is too large for one box.
     pub fn glance(&self, submission: Submission) -> Result<Option<Glance>, Refusal> {
+        self.glance_to_sift(submission, &BTreeSet::new(), &BTreeSet::new())
+    }
+
+    /// The same, where the `sifted` tables of readings may be far larger.
+    pub fn glance_to_sift(
+        &self,
+        submission: Submission,
+        sifted: &BTreeSet<String>,
+        known_pages: &BTreeSet<Digest>,
+    ) -> Result<Option<Glance>, Refusal> {
         let mut state = State { position: self.position + 1, ..self.state.clone() };
         let in_full = submission.tables.iter().filter(|it| !it.starts_with(xorcast_model::engine::LATEST_PREFIX));
         for name in in_full.filter_map(|table| schedule_behind(table)) {
@@ -49,9 +67,12 @@ impl WithFiles<'_> {
         let pin = state.pin(&submission)?;
         state.check_roll(&submission, &pin)?;
         let stored = Vec::from_iter(pin.tables.iter().filter(|(table, _)| !pin.results.contains_key(*table)));
-        let exceeds =
-            |most, of: fn(&Totals) -> u64| stored.iter().map(|(_, it)| of(it)).fold(0, u64::saturating_add) > most;
-        if exceeds(FILES_MAX, |it| it.files) || exceeds(ROWS_MAX, |it| it.rows) || exceeds(BYTES_MAX, |it| it.bytes) {
+        let exceeds = |most: Totals, are_sifted: bool| {
+            let own = || stored.iter().filter(|(table, _)| sifted.contains(*table) == are_sifted);
+            let measures: [fn(&Totals) -> u64; 3] = [|it| it.files, |it| it.rows, |it| it.bytes];
+            measures.iter().any(|of| own().map(|(_, it)| of(it)).fold(0, u64::saturating_add) > of(&most))
+        };
+        if exceeds(FETCHED_MAX, false) || exceeds(SIFTED_MAX, true) {
             return Ok(None);
         }
         let (read, mut job) = (Glance::digest(&pin), Job::new(submission, pin));
@@ -60,8 +81,28 @@ impl WithFiles<'_> {
         let input = input.filter(|it| it.results.values().map(Vec::len).sum::<usize>() <= BUNDLES_MAX);
         job.pin.results.values_mut().for_each(|it| it.read = Vec::new());
         let is_pressed = state.is_result_due(job.submitted.unix_ms);
-        Ok(input.map(|input| Glance { job, input, read, is_pressed }))
+        Ok(input.map(|mut input| {
+            let listed = input.files.extract_if(.., |table, _| sifted.contains(table));
+            let pages = listed.map(|(table, files)| (table, pages_of(files, known_pages))).collect();
+            Glance { job, input, read, is_pressed, pages }
+        }))
     }
+}
+
+/// Page k has each box's k-th file, so new files mostly leave the earlier pages as they were.
+fn pages_of(files: Vec<File>, known: &BTreeSet<Digest>) -> Vec<Page> {
+    const PAGES_MAX: usize = 64;
+    let (mut counts, mut pages) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, Vec<_>>::new());
+    for file in files {
+        let count = counts.entry(file.node).or_default();
+        pages.entry(*count % PAGES_MAX).or_default().extend(file.objects);
+        *count += 1;
+    }
+    let page = |objects| {
+        let digest = Digest::of(&cbor::encode(&objects));
+        (digest, (!known.contains(&digest)).then_some(objects))
+    };
+    pages.into_values().map(page).collect()
 }
 
 impl State {

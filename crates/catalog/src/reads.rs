@@ -90,6 +90,8 @@ reads! {
     23 fn audit(0 before: Option<Position>, 1 limit: usize) -> Vec<AuditEntry> = |state| state.audit(before, limit);
     24 fn unlisted(0 ids: Vec<ObjectId>) -> Vec<ObjectId> = |state| state.unlisted(&ids);
     61 fn glance(0 submission: Box<Submission>) -> Result<Option<Glance>, Refusal> = |state| state.glance(*submission);
+    210 fn glance_to_sift(0 submission: Box<Submission>, 1 sifted: BTreeSet<String>, 2 known_pages: BTreeSet<Digest>)
+        -> Result<Option<Glance>, Refusal> = |state| state.glance_to_sift(*submission, &sifted, &known_pages);
     65 fn pin_digest(0 submission: Box<Submission>) -> Result<xorcast_model::Digest, Refusal> =
         |state| state.pin_digest(&submission);
     62 fn yardsticks(0 table: String, 1 results: Vec<(Edition, bool)>) -> Option<Yardsticks> =

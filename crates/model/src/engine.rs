@@ -235,6 +235,8 @@ pub struct Outline {
     pub scans: Vec<Scan>,
     /// It has one scan, of which any so many rows will do.
     pub any_rows: Option<u64>,
+    /// The tables of readings for which [`Plan::values_read`] names any.
+    pub sifted_tables: BTreeSet<String>,
 }
 
 /// The query behind a table of results.
@@ -456,6 +458,17 @@ pub trait Engine: Send + Sync {
     /// A file that `read_file` takes for the rows of these chunks.
     fn export(&self, _definition: &str, _chunks: &[Bytes]) -> Result<Bytes> {
         Err(EngineError::Invalid("this engine cannot export".into()))
+    }
+
+    /// For each chunk, chunks of just those of its rows that match. It fails once they have more than `bytes_max`.
+    fn sift(
+        &self,
+        _definition: &str,
+        _: &NamedValues,
+        _chunks: &[Bytes],
+        _bytes_max: usize,
+    ) -> Result<Vec<Vec<Bytes>>> {
+        Err(EngineError::Invalid("this engine cannot sift".into()))
     }
 
     /// An empty one.

@@ -39,6 +39,7 @@ mod runner;
 mod samples;
 mod schedule;
 mod services;
+mod sifting;
 mod small_queries;
 mod snapshots;
 mod standing;

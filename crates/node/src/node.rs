@@ -161,6 +161,7 @@ impl Node {
         crate::unknown_ids::lend_clock(&node);
         runner::serve_phases(&node);
         crate::query_gate::serve(&node);
+        crate::sifting::serve(&node);
         crate::monitor::serve(&node);
         node.spawn(runner::run(node.clone()));
         node.spawn(crate::abandoned::end_queries(node.clone()));

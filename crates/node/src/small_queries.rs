@@ -17,6 +17,7 @@ use xorcast_model::engine::{self, Conflicts, EngineError, Plan, Query, Resources
 use xorcast_net::Class;
 
 use crate::schedule::result_rows::{Need, Reading};
+use crate::sifting::Listings;
 use crate::{Error, Node, OutputFile, Result};
 
 /// To fetch for one query, and for all of a box's together.
@@ -28,18 +29,25 @@ const PRESSED_AIRTIME_MAX: Duration = Duration::from_millis(5);
 const FETCHED_BYTES_MIN: u64 = FETCHED_BYTES_MAX / 64;
 const FETCHES_AT_ONCE_MAX: usize = 128;
 /// Of chunks that it keeps, and of its answer.
-const ROWS_BYTES_MAX: usize = 8 << 20;
+pub(crate) const ROWS_BYTES_MAX: usize = 8 << 20;
 const MAPPED_CHUNKS_MAX: usize = 64;
 const RUN_TIME_MAX: Duration = Duration::from_secs(2);
+/// Each holds a list of its objects, and their sifted rows.
+const SIFTED_QUERIES_MAX: usize = 4;
 
 pub(crate) struct Room {
     pub resources: Resources,
     fetched_bytes: Semaphore,
+    pub sifted_queries: Semaphore,
 }
 
 impl Room {
     pub fn new(resources: Resources) -> Self {
-        Self { resources, fetched_bytes: Semaphore::new(FETCHED_BYTES_MAX as usize) }
+        Self {
+            resources,
+            fetched_bytes: Semaphore::new(FETCHED_BYTES_MAX as usize),
+            sifted_queries: Semaphore::new(SIFTED_QUERIES_MAX),
+        }
     }
 }
 
@@ -60,20 +68,25 @@ impl Drop for CancelOnDrop {
     }
 }
 
-fn too_large() -> Error {
+pub(crate) fn too_large() -> Error {
     Error::unavailable("it is too large for one box")
 }
 
 impl Node {
     /// After an error, a job may still answer.
-    pub(crate) async fn answer_here(&self, Glance { job, input, is_pressed, .. }: &mut Glance) -> Result<OutputFile> {
+    pub(crate) async fn answer_here(
+        &self,
+        Glance { job, input, is_pressed, .. }: &mut Glance,
+        listings: &Listings,
+    ) -> Result<OutputFile> {
         let bytes = input.files.keys().flat_map(|table| input.objects(table)).map(|it| it.bytes).sum();
         if *is_pressed && self.link.airtime(self.link.grid().segment_of(self.link.id()), bytes) > PRESSED_AIRTIME_MAX {
             return Err(Error::unavailable("a schedule needs the air"));
         }
         let node = self.in_background();
-        let (pieces, conflicting_rows) =
-            node.run_here(input, node.plan_for_here(input.query.clone()).await?, Patience::OfQuery).await?;
+        let plan = node.plan_for_here(input.query.clone()).await?;
+        let sifted = node.sift_all(&input.query, &plan, listings, *is_pressed).await?;
+        let (pieces, conflicting_rows) = node.run_here_with(input, sifted, plan, Patience::OfQuery).await?;
         job.note_conflicts(conflicting_rows, self.catalog.rules());
         Ok(OutputFile {
             format: job.format,
@@ -100,6 +113,16 @@ impl Node {
     pub(crate) async fn run_here(
         &self,
         input: &PinnedInput,
+        plan: Arc<dyn Plan>,
+        patience: Patience,
+    ) -> Result<(Vec<Blob>, u64)> {
+        self.run_here_with(input, Vec::new(), plan, patience).await
+    }
+
+    async fn run_here_with(
+        &self,
+        input: &PinnedInput,
+        sifted: Vec<(Source, Vec<Bytes>)>,
         plan: Arc<dyn Plan>,
         patience: Patience,
     ) -> Result<(Vec<Blob>, u64)> {
@@ -152,7 +175,7 @@ impl Node {
         let run = self.cpu.heavy(move || {
             _ = started.send(());
             let (mut sources, mut answer) = (BTreeMap::<Source, Vec<Blob>>::new(), Vec::new());
-            for (source, chunks) in stored {
+            for (source, chunks) in stored.into_iter().chain(sifted) {
                 chunks.into_iter().try_for_each(keeper(sources.entry(source).or_default(), &resources))?;
             }
             for (reading, rows) in fetched {

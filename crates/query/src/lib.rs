@@ -23,6 +23,7 @@ mod reuse;
 mod rewrite;
 mod row_digest;
 mod run;
+mod sift;
 mod sizes;
 mod sql;
 
@@ -34,8 +35,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use xorcast_model::Window;
 use xorcast_model::engine::{
-    Engine, EngineError, Feeder, FileNotes, Outline, Plan, Query, Result, ResultFile, Sink, TableInfo, Timed,
-    TimedSink, Unproved,
+    Engine, EngineError, Feeder, FileNotes, NamedValues, Outline, Plan, Query, Result, ResultFile, Sink, TableInfo,
+    Timed, TimedSink, Unproved,
 };
 use xorcast_model::writes::{Cells, Refusals, Write, Written};
 use xorcast_table::{Alteration, Table};
@@ -185,6 +186,16 @@ impl Engine for SqlEngine {
 
     fn export(&self, definition: &str, chunks: &[Bytes]) -> Result<Bytes> {
         files::export(&Table::parse(definition)?, chunks)
+    }
+
+    fn sift(
+        &self,
+        definition: &str,
+        values: &NamedValues,
+        chunks: &[Bytes],
+        bytes_max: usize,
+    ) -> Result<Vec<Vec<Bytes>>> {
+        sift::sift(&Table::parse(definition)?.schema(), values, chunks, bytes_max)
     }
 
     fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>> {

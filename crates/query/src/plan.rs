@@ -10,8 +10,8 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
 use xorcast_model::engine::{
-    EngineError, KeyOrigin, Lender, OUT_OF_MEMORY, OutputFormat, Plan, Printer, Query, QueryTable, Resources, Result,
-    ResultFile, Reuse, Sink, Source, Stage, StageId, StageInfo, Step,
+    EngineError, KeyOrigin, Lender, NamedValues, OUT_OF_MEMORY, OutputFormat, Plan, Printer, Query, QueryTable,
+    Resources, Result, ResultFile, Reuse, Sink, Source, Stage, StageId, StageInfo, Step,
 };
 use xorcast_model::meter::metered;
 use xorcast_model::{Blob, Digest, Window};
@@ -229,6 +229,11 @@ impl Plan for SqlPlan {
 
     fn columns_read(&self, table: &str) -> Option<Vec<usize>> {
         Some(Uses::of(&self.query.plan, table).columns())
+    }
+
+    fn values_read(&self, table: &str) -> NamedValues {
+        let definition = self.definitions.get(table).and_then(|it| Table::parse(it).ok());
+        definition.map(|it| Uses::of(&self.query.plan, table).named_values(&it)).unwrap_or_default()
     }
 
     fn results_read(&self, table: &QueryTable, windows: &[Window]) -> Result<Vec<bool>> {

@@ -1,11 +1,11 @@
 //! Turns a schedule's result into chunks, without the rows that a query's filters are sure to drop.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BooleanArray, RecordBatch, TimestampMicrosecondArray};
 use arrow::compute::{and_kleene, filter_record_batch, or_kleene};
-use arrow::datatypes::Schema;
+use arrow::datatypes::{FieldRef, Schema};
 use datafusion::common::Column;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::utils::split_conjunction;
@@ -14,7 +14,7 @@ use datafusion::physical_expr::PhysicalExpr;
 use itertools::Itertools;
 use xorcast_codec::ChunkWriter;
 use xorcast_model::Window;
-use xorcast_model::engine::{Result, ResultFile, Sink, Source, WantedCells, WantedValues};
+use xorcast_model::engine::{NamedValues, Result, ResultFile, Sink, Source, WantedCells, WantedValues};
 use xorcast_table::{Table, read_result, result_places};
 
 use crate::leaf::{Leaf, Origin, projection};
@@ -90,12 +90,23 @@ impl Uses {
         for (place, column) in result_places(table, header)?.into_iter().enumerate() {
             let Some(column) = column.filter(|it| read.contains(it)) else { continue };
             wanted.places.insert(place);
-            let of_uses = self.0.iter().map(|it| it.values.get(&column)).collect::<Option<Vec<_>>>();
             let are_integers = table.schema().field(column).data_type().is_integer();
-            let texts = of_uses.map(|all| all.into_iter().flatten().cloned().collect());
-            wanted.values.extend(texts.map(|texts| (place, WantedValues { texts, are_integers })));
+            wanted.values.extend(self.only_texts(column).map(|texts| (place, WantedValues { texts, are_integers })));
         }
         Ok(wanted)
+    }
+
+    /// The only values of a column that any use wants, if each names its own.
+    fn only_texts(&self, column: usize) -> Option<BTreeSet<String>> {
+        let of_uses = self.0.iter().map(|it| it.values.get(&column)).collect::<Option<Vec<_>>>()?;
+        Some(of_uses.into_iter().flatten().cloned().collect())
+    }
+
+    pub fn named_values(&self, table: &Table) -> NamedValues {
+        let schema = table.schema();
+        let is_spelled_once = |it: &FieldRef| it.data_type().is_string() || it.data_type().is_integer();
+        let columns = schema.fields().iter().positions(is_spelled_once).filter(|_| !self.0.is_empty());
+        columns.filter_map(|column| Some((column, self.only_texts(column)?))).collect()
     }
 
     /// Which rows some use may want. A test is left out if `project` lacks its columns.

@@ -5,10 +5,33 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use xorcast_model::{Digest, Object, ObjectId};
+use xorcast_model::{Digest, NodeId, Object, ObjectId};
 use xorcast_store::Reader;
 
 use crate::Vault;
+use crate::plan::{Holding, may_be_lean, with_one_holder};
+
+impl Vault {
+    /// For each chunk, a box that keeps pace and should have it whole. That with the copy on flash has it for longest.
+    pub fn likely_holders(&self, Object { placement, chunks, .. }: &Object) -> Vec<Option<NodeId>> {
+        let lean = may_be_lean(placement).then(|| with_one_holder(placement));
+        let holdings = [Holding::of(lean.as_ref().unwrap_or(placement)), Holding::of(placement)];
+        let keepers = || placement.keepers.iter().map(|it| it.node);
+        let holder = |chunk| {
+            holdings.iter().find_map(|it| {
+                let is_whole = it.whole_on(chunk);
+                keepers().find(|&node| is_whole(node) && self.0.link.keeps_pace(node))
+            })
+        };
+        (0..*chunks).map(holder).collect()
+    }
+
+    /// This box's whole copy of a chunk, with the digest of the object that it has under this ID. It blocks for the disk.
+    pub fn read_held_by_id(&self, id: ObjectId, number: u32) -> Option<(Digest, Bytes)> {
+        let digest = self.0.shelf.index(id)?.digest;
+        Some((digest, self.0.shelf.read_whole(id, digest, number)?))
+    }
+}
 
 /// Keeps packs open, and so their space taken, until it is dropped.
 pub struct HeldReader {

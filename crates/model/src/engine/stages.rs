@@ -1,7 +1,7 @@
 //! A planned query, and the stages in which it runs.
 
 use std::any::Any;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -14,6 +14,9 @@ use super::{
 use crate::{Blob, Digest, Scratch, Window};
 
 pub type StageId = u32;
+
+/// By the place of a column of text or integers: some values, as text. A row matches if it has one of them in each column.
+pub type NamedValues = BTreeMap<usize, BTreeSet<String>>;
 
 /// What a stage's plan takes for granted about the data. Only speed depends on it. Each bet is a bit for [`Plan::losing`],
 /// or 0 if it is not made.
@@ -164,6 +167,11 @@ pub trait Plan: Send + Sync {
     /// The only columns of a table on which the output depends, if that is known.
     fn columns_read(&self, _table: &str) -> Option<Vec<usize>> {
         None
+    }
+
+    /// Rows of this table that do not match make no difference to the output, its errors or its conflicts.
+    fn values_read(&self, _table: &str) -> NamedValues {
+        NamedValues::new()
     }
 
     /// For each window, whether the output may depend on its result in this table of results.

@@ -1,4 +1,4 @@
-//! What this box has lately read of volumes. They never change, so nothing here can be stale.
+//! What this box has lately read of volumes, and has had sifted. All is named by its content, so nothing here can be stale.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,25 +8,36 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use xorcast_archive::Index;
-use xorcast_model::Digest;
+use xorcast_model::{Digest, Object};
 use xorcast_vault::Contents;
 
 const BYTES_MAX: usize = 24 << 20;
 const ENTRY_BYTES: usize = 128;
+/// With its lists of boxes.
+const OBJECT_BYTES: usize = 384;
 
-/// The digest is that of an object, or of a volume's first.
+pub(crate) type Pages = BTreeMap<Digest, Arc<[Object]>>;
+
+/// Unless stated, the digest is that of an object, or of a volume's first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Key {
+pub(crate) enum Key {
     Index(Digest),
     Contents(Digest),
     Member(Digest, u32),
+    /// Of some tables and windows.
+    Pages(Digest),
+    /// Of an object and the values that were looked for.
+    Sifted(Digest),
 }
 
 #[derive(Clone)]
-pub(super) enum Value {
+pub(crate) enum Value {
     Index(Arc<Index>),
     Contents(Contents),
     Member(Bytes),
+    /// Those that were last listed, each under its own digest.
+    Pages(Pages),
+    Sifted(Arc<[Bytes]>),
 }
 
 #[derive(Default)]
@@ -50,6 +61,8 @@ impl Value {
                 Self::Index(index) => index.bytes_in_memory(),
                 Self::Contents(contents) => contents.bytes_in_memory(),
                 Self::Member(bytes) => bytes.len(),
+                Self::Pages(pages) => pages.values().map(|it| it.len() * OBJECT_BYTES).sum(),
+                Self::Sifted(chunks) => chunks.iter().map(|it| it.len() + size_of::<Bytes>()).sum(),
             }
     }
 }
@@ -77,12 +90,12 @@ impl Entries {
 }
 
 impl Cache {
-    pub(super) fn get(&self, key: Key) -> Option<Value> {
+    pub(crate) fn get(&self, key: Key) -> Option<Value> {
         let entries = &mut *self.entries.lock();
         entries.take(key).inspect(|value| entries.put(key, value.clone()))
     }
 
-    pub(super) fn put(&self, key: Key, value: Value) {
+    pub(crate) fn put(&self, key: Key, value: Value) {
         let entries = &mut *self.entries.lock();
         entries.take(key);
         if value.bytes() <= BYTES_MAX / 2 {

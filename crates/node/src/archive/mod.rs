@@ -9,7 +9,7 @@ mod compactor;
 mod reader;
 mod writer;
 
-pub(crate) use self::cache::Cache;
+pub(crate) use self::cache::{Cache, Key, Pages, Value};
 pub(crate) use self::reader::{NEIGHBOURS_BYTES_MAX, OpenVolume};
 use crate::Node;
 

@@ -7,9 +7,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::sync::oneshot;
+use tokio::time::sleep;
 use xorcast_catalog::Error::Refused;
 use xorcast_catalog::{
-    Bundle, Gaps, Job, JobOptions, JobState, QUERY_ID_PREFIX, RankedSchedule, Refusal, Rule, Stamp, Submission,
+    Bundle, Gaps, Glance, Job, JobOptions, JobState, QUERY_ID_PREFIX, RankedSchedule, Refusal, Rule, Stamp, Submission,
 };
 use xorcast_model::engine::{
     Column, FIRST_PREFIX, LATEST_PREFIX, LIVE_PREFIX, Outline, OutputFormat, Query, QueryTable, RESULTS_PREFIX,
@@ -20,6 +21,7 @@ use xorcast_schedule::ResultColumns;
 
 pub(crate) use self::windows::parse_range;
 use crate::jobs::DEFAULT_DEADLINE;
+use crate::sifting::{KnownPages, Listings};
 use crate::snapshots::Input;
 use crate::trial::{Numbering, Outlining, Typing};
 use crate::{Error, ErrorKind, Node, OutputFile, Result, api};
@@ -30,6 +32,9 @@ const PREFIXES: [&str; 3] = [RESULTS_PREFIX, LATEST_PREFIX, FIRST_PREFIX];
 /// A box plans many small queries at once.
 const PLANNING_HERE_BYTES_MAX: usize = 4 << 20;
 const PINS_MAX: u32 = 16;
+/// A query that needs files sifted waits so long for a schedule's result, and then becomes a job.
+const PRESSED_LOOKS_MAX: u32 = 15;
+const PRESSED_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Answer {
     pub columns: Vec<Column>,
@@ -153,26 +158,69 @@ impl Node {
 
     /// `None` leaves it to a job.
     async fn answer_if_small(&self, prepared: &mut Prepared) -> Result<Option<Answer>> {
-        let submission = &prepared.submission;
-        let look = || async { Ok(self.catalog.glance(submission.clone().into(), self.deadline()).await??) };
+        let look = || self.catalog.glance(prepared.submission.clone().into(), self.deadline());
+        if let Some(glance) = self.glance_by(prepared, look).await? {
+            return Ok(self.answer_by(prepared, glance, &Listings::new()).await?.ok());
+        }
+        let sifted =
+            &prepared.study.outline.sifted_tables - &BTreeSet::from_iter(prepared.study.results.keys().cloned());
+        // A leader of an earlier release does not know the question.
+        if sifted.is_empty() || self.may_have_old_boxes() {
+            return Ok(None);
+        }
+        for _ in 0..PRESSED_LOOKS_MAX {
+            let turn = self.query_room.sifted_queries.acquire().await;
+            let known = KnownPages::of(self, &sifted, &prepared.submission.windows);
+            let look = || {
+                let submission = prepared.submission.clone().into();
+                self.catalog.glance_to_sift(submission, sifted.clone(), known.digests(), self.deadline())
+            };
+            let Some(mut glance) = self.glance_by(prepared, look).await? else { break };
+            let (Some(listings), is_pressed) = (known.complete(self, &mut glance), glance.is_pressed) else { break };
+            match self.answer_by(prepared, glance, &listings).await? {
+                // All dashboards would become jobs at each close, and those would take a minute to drain.
+                Err(error) if is_pressed && error.kind == ErrorKind::NotNow && !prepared.request.only_if_small => {
+                    drop(turn)
+                }
+                answer => return Ok(answer.ok()),
+            }
+            sleep(PRESSED_PAUSE).await;
+        }
+        Ok(None)
+    }
+
+    async fn glance_by<F>(&self, prepared: &Prepared, look: impl Fn() -> F) -> Result<Option<Glance>>
+    where
+        F: Future<Output = xorcast_catalog::Result<std::result::Result<Option<Glance>, Refusal>>>,
+    {
+        let look = || async { Ok(look().await??) };
         let glance = match xorcast_spool::with_roll_called(&self.link, &self.catalog, self.deadline(), look).await {
             Err(Refused(refusal)) => return Err(self.refusal(prepared, refusal)),
             glance => glance?,
         };
         // Only this SQL on these tables has had its trial.
         let was_studied = |it: &QueryTable| prepared.study.tables.iter().any(|own| own.definition == it.definition);
-        let Some(mut glance) = glance.filter(|it| it.input.query.tables.iter().all(was_studied)) else {
-            return Ok(None);
-        };
+        Ok(glance.filter(|it| it.input.query.tables.iter().all(was_studied)))
+    }
+
+    /// After the inner error, a job may still answer.
+    async fn answer_by(
+        &self,
+        prepared: &mut Prepared,
+        mut glance: Glance,
+        listings: &Listings,
+    ) -> Result<Result<Answer>> {
         let results = glance.input.results.values().flat_map(|it| Bundle::all_of(it)).map(|it| it.0).collect();
         if !self.choice_holds(prepared, &glance.job, results).await? {
-            return Ok(None);
+            return Ok(Err(Error::unavailable("the range has gained windows")));
         }
-        let file = self
-            .answer_here(&mut glance)
-            .await
-            .inspect_err(|error| tracing::debug!(%error, "a query is left to a job"));
-        file.ok().map(|file| self.answer_of(prepared, &glance.job, file)).transpose()
+        match self.answer_here(&mut glance, listings).await {
+            Ok(file) => self.answer_of(prepared, &glance.job, file).map(Ok),
+            Err(error) => {
+                tracing::debug!(%error, "a query is left to a job");
+                Ok(Err(error))
+            }
+        }
     }
 
     fn answer_of(&self, prepared: &Prepared, job: &Job, file: OutputFile) -> Result<Answer> {

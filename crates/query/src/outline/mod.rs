@@ -5,6 +5,8 @@ mod sample;
 
 pub use self::bounds::instant;
 
+use std::collections::BTreeMap;
+
 use arrow::datatypes::{FieldRef, Schema};
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
@@ -15,6 +17,7 @@ use xorcast_table::{Table, type_name};
 
 use crate::error::invalid;
 use crate::plan::SqlPlan;
+use crate::results::Uses;
 
 pub fn of(query: &Query, all_tables: &[String]) -> Result<Outline> {
     let tables: Vec<Table> = query.tables.iter().map(|table| Table::parse(&table.definition)).try_collect()?;
@@ -47,12 +50,16 @@ pub fn of(query: &Query, all_tables: &[String]) -> Result<Outline> {
         sql_type: type_name(field.data_type()),
         is_nullable: planned.is_nullable(),
     };
-    let named = query.tables.iter().map(|table| table.name.as_str()).zip(&tables).collect();
+    let named: BTreeMap<_, _> = query.tables.iter().map(|table| table.name.as_str()).zip(&tables).collect();
     let scans = bounds::scans(&compiled.plan, &named).map_err(invalid)?;
     let reads_one = scans.len() == 1 && compiled.tables.len() == 1;
     let is_unordered = tokens.iter().all(|token| keyword(token) != Keyword::ORDER);
+    let is_sifted = |name: &&String| {
+        named.get(name.as_str()).is_some_and(|it| !Uses::of(&compiled.plan, name).named_values(it).is_empty())
+    };
     Ok(Outline {
         sql,
+        sifted_tables: scans.iter().map(|it| &it.table).filter(is_sifted).cloned().collect(),
         columns: output.fields().iter().zip(compiled.plan.schema().fields()).map(column).collect(),
         any_rows: sample::rows_needed(&compiled.plan).filter(|_| is_unordered && reads_one),
         scans,

@@ -54,6 +54,15 @@ impl Tables {
         &self.0[table].1
     }
 
+    /// With only the rows that have the values which this query names.
+    pub fn sifted_for(&self, sql: &str) -> Self {
+        let (plan, mut sifted) = (self.plan(sql, OutputFormat::Csv, |_| false).unwrap(), self.clone());
+        for (name, (definition, chunks)) in &mut sifted.0 {
+            *chunks = ENGINE.sift(definition, &plan.values_read(name), chunks, usize::MAX).unwrap().concat();
+        }
+        sifted
+    }
+
     pub fn plan(
         &self,
         sql: &str,

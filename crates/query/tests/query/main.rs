@@ -12,4 +12,5 @@ mod long_sql;
 mod lookups;
 mod random;
 mod refusals;
+mod sifting;
 mod stages;
