@@ -85,7 +85,7 @@ impl Node {
         }
         let node = self.in_background();
         let plan = node.plan_for_here(input.query.clone()).await?;
-        let sifted = node.sift_all(&input.query, &plan, listings, *is_pressed).await?;
+        let sifted = Box::pin(node.sift_all(&input.query, &plan, listings, *is_pressed)).await?;
         let (pieces, conflicting_rows) = node.run_here_with(input, sifted, plan, Patience::OfQuery).await?;
         job.note_conflicts(conflicting_rows, self.catalog.rules());
         Ok(OutputFile {
@@ -188,7 +188,9 @@ impl Node {
         });
         tokio::select! { biased;
             answer = run => answer,
-            () = async { _ = has_started.await; tokio::time::sleep(RUN_TIME_MAX).await }, if is_hurried => Err(too_large()),
+            () = async { _ = has_started.await; tokio::time::sleep(RUN_TIME_MAX).await }, if is_hurried => {
+                Err(Error::unavailable("it takes too long on one box"))
+            }
         }
     }
 }

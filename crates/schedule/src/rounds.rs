@@ -79,7 +79,7 @@ struct Progress {
 
 async fn run_in_turn(scheduler: &Scheduler, basis: Basis<'_>, shift: &Shift, worker: &Worker, places: Range<usize>) {
     let lane = Lane { scheduler, basis, shift, worker, places, publishers: Mutex::default() };
-    tokio::join!(biased; tend_open_windows(&lane), tend_closed_windows(&lane), tend_ranges(&lane));
+    tokio::join!(biased; tend_open_windows(&lane), tend_closed_windows(&lane), Box::pin(tend_ranges(&lane)));
 }
 
 /// A range's first round is long, and no live figures may wait for it.

@@ -108,7 +108,7 @@ impl Node {
             return self.answer_live(&request, outline, query).await;
         }
         let mut prepared = self.prepare(who, study, request, Following::Attached).await?;
-        if is_small && let Some(answer) = self.answer_if_small(&mut prepared).await? {
+        if is_small && let Some(answer) = Box::pin(self.answer_if_small(&mut prepared)).await? {
             return Ok(answer);
         } else if only_if_small {
             return Err(Error::new(ErrorKind::NotNow, "the query needs a job"));
@@ -214,7 +214,7 @@ impl Node {
         if !self.choice_holds(prepared, &glance.job, results).await? {
             return Ok(Err(Error::unavailable("the range has gained windows")));
         }
-        match self.answer_here(&mut glance, listings).await {
+        match Box::pin(self.answer_here(&mut glance, listings)).await {
             Ok(file) => self.answer_of(prepared, &glance.job, file).map(Ok),
             Err(error) => {
                 tracing::debug!(%error, "a query is left to a job");
