@@ -183,6 +183,6 @@ Of 175 queries of the tests and recipes, on 2 x 4 boxes with 4e6 readings, a sch
 A quarter of a window's rows came in the last file, and corrected every minute. Such a file is stored meter by meter, so the map must decode it, and boxes did that for only 1 MiB of what they overheard.
 The rest made a second trip: 37 MB delivered on 2 x 25 boxes at 20 Mbit/s, and 21 s of the busiest segment's air after the close, of which the files' own broadcasts took 5.8.
 
-The limit was chosen at 200 Mbit/s. At 20, a box decodes files as fast as it hears them. So on a thin link, the first schedule now decodes all that comes after the close. The air fell to 8 and 13 s in two windows,
-and all boxes' processor time stayed at about 75 s. The machine had six times its cores of other work, so what was left beside the broadcasts was mostly stand-ins for starved owners.
+The limit was chosen at 200 Mbit/s. At 20, a box decodes files as fast as it hears them. So on a thin link, the first schedule now decodes all that comes after the close. The air fell to 8.9 s, and 10.0 at worst in three windows,
+and all boxes' processor time stayed at about 76 s. After the last acknowledgement the result took 6.3 s, and 6.9 at worst, for 26 and 30. The machine had four times its cores of other work, so what was left beside the broadcasts was mostly stand-ins for starved owners.
 Storing such files by feeder and minute would save the decoding too, but changes every file's layout by a guess, and was not tried.
