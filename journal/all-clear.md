@@ -88,6 +88,14 @@ To estimate the shares from the pages alone would cost nothing, but the island w
 A live share can also be just a lower bound: if no result that it is compared with was whole, or if earlier SQL counted more. With `--max-missing 0.5` an island cleared a key whose count had gone from 18 to 8 and, by new SQL, to 6.
 Such a share now counts as unknown for a warning, as [the grid's does](known-shares.md#a-lower-bound-clears-nothing).
 
+## A backlog that is still to come
+
+An independent tester (a model) ended a cut just at a close. The next forecast had the newest window whole, sifted out the cut's windows as short, and cleared a warning that its revision raised again 2 s later. That was so in 3 of 9 runs.
+
+To hold the short keys of every provisional result would mend it. But with a dozen boxes always dead every result is provisional, and one noisy count would hold a key for four weeks.
+So a sifted result holds its short keys only if rows have come since, if it left files out, or if a box that the newest result has still owes that window. An island cannot tell, and takes every provisional job's result so.
+The price: a collector that never vouches for an outage holds its keys until `table declare-lost`.
+
 ## What held too much
 
 Without `--expected`, the keys' highest counts had to lie in eight results. Twelve feeders that each once had one reading more were enough to hold four whole ones for good.

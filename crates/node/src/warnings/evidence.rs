@@ -4,7 +4,7 @@
 //! | The answer rests on | That is known if |
 //! |---|---|
 //! | Readings of its own time | They are counted by key, and enough are there. Or else every source has delivered |
-//! | Earlier results | Each that the query may use has enough of the key's readings, or the query sifts them itself. All have the columns that it reads |
+//! | Earlier results | Each that the query may use has enough of the key's readings, or the query sifts them itself and the rest is not on its way. All have the columns that it reads |
 //! | A table of forecasts | No series that it has ever had has a hole at a time that the query may use |
 //! | Joins | The key comes out of each schedule, and reaches the alert's test |
 
@@ -150,7 +150,7 @@ impl Inquiry<'_> {
         for &(window, input, need) in read {
             let is_own = account.own_time.contains(&window);
             match input {
-                _ if !is_own && need == Need::Sifted => continue,
+                _ if !is_own && need == Need::Sifted && !input.is_some_and(|it| it.may_grow) => continue,
                 Some(input) if is_own => hearing.behind.push_back(input.ground.clone()),
                 Some(input) => earlier.push(input),
                 None => hearing.lacks(format!("had no rows of {table} for {window}")),

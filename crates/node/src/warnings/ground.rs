@@ -16,6 +16,7 @@ use xorcast_model::engine::{self, Examiner, KeyOrigin, OutputFormat, Plan, Query
 use xorcast_model::{Blob, Digest, Window, cbor};
 use xorcast_warn::{Calendar, Shares, keys_in};
 
+use super::backlog::Backlog;
 use crate::live::{Made, Recipe, Rows};
 use crate::small_queries::Patience;
 use crate::{Error, Node, Result};
@@ -35,6 +36,8 @@ pub(super) enum Ground {
 pub(super) struct Input {
     pub ground: Ground,
     pub is_provisional: bool,
+    /// What it lacks may be on its way.
+    pub may_grow: bool,
 }
 
 pub(super) struct Account {
@@ -292,12 +295,18 @@ fn committed_account(state: &State, lead: &Leadership, job: &Job, input: Option<
     let (name, window) = job.slot().ok_or_else(|| Error::invalid(format!("{} is of no schedule", job.id)))?;
     let (gaps, own_time) = (&job.pin.gaps, window..job.own_end().max(window_after(window, 1)));
     let (mut results, mut accepted_from, mut forecasts) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+    let mut unread = BTreeMap::new();
     for (table, pinned) in &job.pin.results {
         let (source, gaps) = (schedule_behind(table).unwrap_or_default(), gaps.results.get(table));
+        let backlog = Backlog::of(state, source, &pinned.read);
         let input = |&(window, revision): &(Window, u32)| {
             let ground = Ground::Committed(lead.clone(), source.to_owned(), window, revision);
-            (window, Some(Input { ground, is_provisional: gaps.is_some_and(|it| it.provisional.contains(&window)) }))
+            let is_provisional = gaps.is_some_and(|it| it.provisional.contains(&window));
+            let may_grow = is_provisional && backlog.may_add_to(window, revision);
+            (window, Some(Input { ground, is_provisional, may_grow }))
         };
+        let to_come = gaps.into_iter().flat_map(|it| &it.missing).filter(|&&it| backlog.has_rows_for(it));
+        unread.insert(table.clone(), gaps.into_iter().flat_map(|it| &it.unreadable).chain(to_come).copied().collect());
         let lacking =
             gaps.into_iter().flat_map(|it| it.missing.iter().chain(&it.unreadable)).chain(&job.pin.gaps.expired);
         results.insert(table.clone(), lacking.map(|&it| (it, None)).chain(pinned.read.iter().map(input)).collect());
@@ -329,11 +338,7 @@ fn committed_account(state: &State, lead: &Leadership, job: &Job, input: Option<
         may_lack_readings: tables_of_readings > 0 && (is_short || gaps.leaves_out_files() || !gaps.expired.is_empty()),
         tables_of_readings,
         results,
-        unread: gaps
-            .results
-            .iter()
-            .map(|(table, it)| (table.clone(), it.unreadable.iter().copied().collect()))
-            .collect(),
+        unread,
         accepted_from,
         forecasts,
         input,
@@ -379,8 +384,14 @@ fn live_account(node: &Node, made: &Made) -> Result<Account> {
         account.unread.insert(table.clone(), windows.iter().filter(is_unread).map(|it| *it.0).collect());
         if let Some(source) = schedule_behind(table) {
             let input = |rows: &Rows| match *rows {
-                Rows::Live(ref made) => Input { ground: Ground::Live(made.clone()), is_provisional: true },
-                Rows::Kept { id, is_provisional } => Input { ground: Ground::Kept(source.into(), id), is_provisional },
+                Rows::Live(ref made) => {
+                    Input { ground: Ground::Live(made.clone()), is_provisional: true, may_grow: false }
+                }
+                Rows::Kept { id, is_provisional } => {
+                    // An island cannot tell whose rows a job lacked. Its own results take late rows as they come.
+                    let may_grow = is_provisional && id.edition != 0;
+                    Input { ground: Ground::Kept(source.into(), id), is_provisional, may_grow }
+                }
             };
             account.results.insert(table.clone(), windows.iter().map(|it| (*it.0, it.1.as_ref().map(input))).collect());
             account.accepted_from.extend(shelf.and_then(|it| it.accepted_from).map(|it| (table.clone(), it)));

@@ -10,6 +10,7 @@
 //! | `courier` | Which box visits a receiver |
 //! | `changes`, `report` | The API |
 
+mod backlog;
 mod changes;
 mod committed;
 mod courier;

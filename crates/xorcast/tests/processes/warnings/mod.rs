@@ -258,6 +258,30 @@ fn sifted_history_that_lacks_a_new_column_clears_nothing() {
 }
 
 #[test]
+fn sifted_history_holds_the_keys_whose_backlog_is_still_to_come() {
+    let room = Room::new(&[]);
+    let (push_a, push_b) =
+        (|index, a| room.push("r", index, 0, [a, &[]]), |index, b| room.push("r", index, 1, [&[], b]));
+    push_a(0, OVER);
+    push_b(0, OVER);
+    room.set("load", LOAD, COUNTED);
+    let forecast = "SELECT feeder, max(kw) AS kw FROM results.load WHERE missing_share < 0.1 GROUP BY 1";
+    room.set("forecast", forecast, "--lookback 1800");
+    room.alert("SELECT feeder, kw FROM results.forecast WHERE kw > 10", "");
+    room.expect(0, BOTH);
+    for index in 1..=3 {
+        push_a(index, FINE);
+    }
+    push_b(2, FINE);
+    push_b(3, FINE);
+    room.expect(3, &[("b", "which lacks 100.00%")]);
+    push_b(1, FINE);
+    push_a(4, FINE);
+    push_b(4, FINE);
+    room.expect(4, &[]);
+}
+
+#[test]
 fn a_key_that_has_lost_its_rating_is_not_cleared() {
     let room = Room::new(&["ratings (name VARCHAR, kw BIGINT) WITH (lookup = true)"]);
     room.look_up("ratings", "name,kw\na,10\nb,10\n");
