@@ -19,6 +19,7 @@ Two costs had to go with it, both by calculation for 750 files. Their list is ab
 those that it lacks. And a digest for each chunk would be half as many bytes as the feeder's rows, so a request has only IDs, and the reply one digest over the objects that were read.
 
 At first sight a query at the close could become a job, as other small ones do. But then all dashboards would queue at the gate at once. They wait instead.
+At first only those waited that needed new files. The others went on at 138 a second, each with several calls to the leader, and the schedule's result took 4.4 s.
 
 The benchmark's first run said "wrong answer". It had taken a file in the spool's `.taking` folder for an acknowledged one, and jobs had always been too slow to show that.
 

@@ -33,7 +33,7 @@ pub struct Glance {
     #[cbor(n(3), default)]
     pub is_pressed: bool,
     /// In place of the files of each table that is to be sifted: pages of their objects, each with its digest. A page that the
-    /// asker knows is left out.
+    /// asker knows is left out, and so are all while it is pressed.
     #[cbor(n(4), default)]
     pub pages: BTreeMap<String, Vec<Page>>,
 }
@@ -83,14 +83,16 @@ impl WithFiles<'_> {
         let is_pressed = state.is_result_due(job.submitted.unix_ms);
         Ok(input.map(|mut input| {
             let listed = input.files.extract_if(.., |table, _| sifted.contains(table));
-            let pages = listed.map(|(table, files)| (table, pages_of(files, known_pages))).collect();
+            let pages = listed
+                .map(|(table, files)| (table, pages_of(files, |it| !is_pressed && !known_pages.contains(it))))
+                .collect();
             Glance { job, input, read, is_pressed, pages }
         }))
     }
 }
 
 /// Page k has each box's k-th file, so new files mostly leave the earlier pages as they were.
-fn pages_of(files: Vec<File>, known: &BTreeSet<Digest>) -> Vec<Page> {
+fn pages_of(files: Vec<File>, is_wanted: impl Fn(&Digest) -> bool) -> Vec<Page> {
     const PAGES_MAX: usize = 64;
     let (mut counts, mut pages) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, Vec<_>>::new());
     for file in files {
@@ -100,7 +102,7 @@ fn pages_of(files: Vec<File>, known: &BTreeSet<Digest>) -> Vec<Page> {
     }
     let page = |objects| {
         let digest = Digest::of(&cbor::encode(&objects));
-        (digest, (!known.contains(&digest)).then_some(objects))
+        (digest, is_wanted(&digest).then_some(objects))
     };
     pages.into_values().map(page).collect()
 }

@@ -22,7 +22,7 @@ use xorcast_net::{Class, Urgency};
 use crate::archive::{Key, Pages, Value};
 use crate::services::SIFT;
 use crate::small_queries::{ROWS_BYTES_MAX, too_large};
-use crate::{Error, ErrorKind, Node, Result};
+use crate::{Error, Node, Result};
 
 /// For the rows that a query lacks, and as much for the chunks that no holder has sifted.
 const AIRTIME_MAX: Duration = Duration::from_secs(2);
@@ -93,13 +93,12 @@ struct Reply {
 }
 
 impl Node {
-    /// The chunks that stand for each listed table. `NotNow` if that takes air that a schedule needs.
+    /// The chunks that stand for each listed table.
     pub(crate) async fn sift_all(
         &self,
         query: &Query,
         plan: &Arc<dyn Plan>,
         listings: &Listings,
-        is_pressed: bool,
     ) -> Result<Vec<(Source, Vec<Bytes>)>> {
         let mut all = Vec::new();
         for (name, pages) in listings {
@@ -108,12 +107,12 @@ impl Node {
             let values = self.cpu.planning(move || plan.values_read(&asked)).await;
             let (sieve, objects) =
                 (Sieve { definition: table.definition.clone(), values }, pages.iter().flat_map(|it| &**it));
-            all.push((Source::Table(name.clone()), self.sift_table(&sieve, objects.collect(), is_pressed).await?));
+            all.push((Source::Table(name.clone()), self.sift_table(&sieve, objects.collect()).await?));
         }
         Ok(all)
     }
 
-    async fn sift_table(&self, sieve: &Sieve, objects: Vec<&Object>, is_pressed: bool) -> Result<Vec<Bytes>> {
+    async fn sift_table(&self, sieve: &Sieve, objects: Vec<&Object>) -> Result<Vec<Bytes>> {
         let name = Digest::of(&wire::encode(sieve));
         let key = |object: &Object| Key::Sifted(Digest::of([name.0, object.digest.0].as_flattened()));
         let (mut chunks, mut lacking) = (Vec::new(), Vec::new());
@@ -125,8 +124,6 @@ impl Node {
         }
         if lacking.is_empty() {
             return Ok(chunks);
-        } else if is_pressed {
-            return Err(Error::new(ErrorKind::NotNow, "a schedule needs the air"));
         }
         let sifted = timeout(WAIT_MAX, Urgency::Background.scope(self.have_sifted(sieve, &lacking))).await;
         for (object, rows) in lacking.into_iter().zip(sifted.map_err(Error::unavailable)??) {

@@ -85,7 +85,7 @@ impl Node {
         }
         let node = self.in_background();
         let plan = node.plan_for_here(input.query.clone()).await?;
-        let sifted = Box::pin(node.sift_all(&input.query, &plan, listings, *is_pressed)).await?;
+        let sifted = Box::pin(node.sift_all(&input.query, &plan, listings)).await?;
         let (pieces, conflicting_rows) = node.run_here_with(input, sifted, plan, Patience::OfQuery).await?;
         job.note_conflicts(conflicting_rows, self.catalog.rules());
         Ok(OutputFile {

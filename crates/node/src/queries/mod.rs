@@ -32,7 +32,7 @@ const PREFIXES: [&str; 3] = [RESULTS_PREFIX, LATEST_PREFIX, FIRST_PREFIX];
 /// A box plans many small queries at once.
 const PLANNING_HERE_BYTES_MAX: usize = 4 << 20;
 const PINS_MAX: u32 = 16;
-/// A query that needs files sifted waits so long for a schedule's result, and then becomes a job.
+/// A sifted query waits so long for a schedule's result, and then becomes a job.
 const PRESSED_LOOKS_MAX: u32 = 15;
 const PRESSED_PAUSE: Duration = Duration::from_secs(1);
 
@@ -176,14 +176,14 @@ impl Node {
                 self.catalog.glance_to_sift(submission, sifted.clone(), known.digests(), self.deadline())
             };
             let Some(mut glance) = self.glance_by(prepared, look).await? else { break };
-            let (Some(listings), is_pressed) = (known.complete(self, &mut glance), glance.is_pressed) else { break };
-            match self.answer_by(prepared, glance, &listings).await? {
-                // All dashboards would become jobs at each close, and those would take a minute to drain.
-                Err(error) if is_pressed && error.kind == ErrorKind::NotNow && !prepared.request.only_if_small => {
-                    drop(turn)
-                }
-                answer => return Ok(answer.ok()),
+            if !glance.is_pressed {
+                let Some(listings) = known.complete(self, &mut glance) else { break };
+                return Ok(self.answer_by(prepared, glance, &listings).await?.ok());
+            } else if prepared.request.only_if_small {
+                break;
             }
+            // All dashboards would become jobs at each close, and those would take a minute to drain.
+            drop(turn);
             sleep(PRESSED_PAUSE).await;
         }
         Ok(None)
