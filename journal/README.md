@@ -15,6 +15,9 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 | [Checking the layers](checking-the-layers.md) | The simulator's oracles and planted bugs for them |
 | [From the close to the client](close-to-client.md) | Each step up to the client's last byte, and what was taken off it |
 | [The large grid](large-grid.md) | Runs on 2,000 real processes: a collapse, its end, and where the time now goes |
+| [Stalled segments](stalled-segments.md) | To rebuild a segment's rows kept it down, so it is waited for |
+| [Rows of named keys](sifting.md) | Holders pick out one feeder's rows, and the query is no job |
+| [The figures of 0.8.0](figures-of-0.8.0.md) | Each run behind the manual's figures, with its commit |
 | [Crowds](crowds.md) | Why many segments together collapsed one, and how polls, repairs and pings now yield |
 | [Rounds without a barrier](rounds-without-a-barrier.md) | A segment finishes its round whatever becomes of the leader or of the others |
 | [Sparse rounds](sparse-rounds.md) | XOR gains little on a minute's files, so rounds are fewer and larger |
@@ -212,6 +215,7 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 | [The standing clock](standing-clock.md) | A table for each window lets fixed files time a schedule from its close |
 | [The race against Spark](spark-race.md) | On segments that the kernel caps, a cold job was over 20 times as fast as on tuned Spark, at the median |
 | [The first working commit](baseline.md) | The baseline for later speed: 11 s on the quarter grid with 12 faults |
+| [The figures of 0.4.0 to 0.7.0](figures-of-0.4.0-to-0.7.0.md) | What the manual gave for those releases |
 | [The figures of 0.3.0](figures-of-0.3.0.md) | A job that starts at the close took 10.6 s on the full grid, 78% of it airtime |
 
 ## Mending 0.6.0

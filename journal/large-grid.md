@@ -88,3 +88,22 @@ Next, in order: keep a new leader from pinning without files that are on their w
 
 The final job now goes beside a provisional one, a box that is busy delivering is waited for, and a stalled segment's rows are not rebuilt at once. The leader logs which boxes were last.
 The simulator neither holds 80 segments of this load nor showed the 13.2 s. On the same 40 machines: what does a struck leader cost now, and which boxes and steps hold up the pin?
+
+## The fourth answer: 7.2, 7.3 and 8.9 s
+
+It ran at 12dbf9d3, for three windows with 60 faults. Each had one job and the right answer, and no change of leader was unprovoked. The largest box had 333 MiB.
+
+| Seconds from the close | Leader spared | Leader stopped | Leader slowed |
+|---|---|---|---|
+| A new leader serves | | 3.1 | 6.9 |
+| The job is pinned | 2.7 | 4.8 | 3.3 |
+| Its orders; its output | 2.5; 1.1 | 1.3; 0.5 | 0.3; 0.6, under the new leader |
+| A client hears; has every byte | 7.2; 8.4 | 7.3; 8.8 | 8.9; 10.0 |
+
+So the provisional job is gone, and a stopped leader costs little. The spared window was slower than the 6.2 s before, in its orders, with up to 196 stand-ins for 60 faults. That was not traced.
+Listings take 1.5 to 2.5 s to reach the log, though the last files need only 1 s of air. [Gathering](gathering.md) has the suspects.
+
+## The fifth question
+
+Three windows say little of the worst, and field links and the storm have not run on 2,000 boxes with this design. One machine cannot hold them.
+On the same 40 machines, with the release's code: what do more windows give, and do field links and the storm hold?

@@ -95,7 +95,7 @@ listing whose box last looked before the change, and the box reads the file agai
 
 ## Times
 
-[The manual](../docs/operations/performance.md#queries) has today's figures. The first were taken at a load average of 600 on 32 cores, with 2.3 million rows. They said only
+[A later page](figures-of-0.4.0-to-0.7.0.md#queries) has later figures. The first were taken at a load average of 600 on 32 cores, with 2.3 million rows. They said only
 that no interface stands out, and that 96 small results took as long as their readings: 0.5 s each. On a quiet machine and with results of their real size,
 the results took six times as long as the readings. [Results as tables](results-tables.md#on-a-quiet-machine) has what was done about that.
 
