@@ -30,4 +30,7 @@ A schedule with a lookback or `--every` had no rounds, so all its windows were s
 | The same loop as other rounds | A first round of 27 s would hold up the live figures of other schedules, so ranges have a loop of their own |
 | Let such rounds borrow | They would take the main job's series for their lender, which has a fifth of their rows. So they never do |
 
+It then took 1.3 s, twice, on a quiet machine. On one with several times its cores of other work, five runs took 4.8 to 21 s. In the quickest of those a stand-in gathered 9 MB,
+since each slot has minutes of every window.
+
 A range has rounds only if its rows take a quarter of what a box keeps for all schedules, so that it does not push out the first schedule's. The first round waits for the window's own first files.

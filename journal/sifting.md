@@ -20,6 +20,7 @@ those that it lacks. And a digest for each chunk would be half as many bytes as 
 
 At first sight a query at the close could become a job, as other small ones do. But then all dashboards would queue at the gate at once. They wait instead.
 At first only those waited that needed new files. The others went on at 138 a second, each with several calls to the leader, and the schedule's result took 4.4 s.
+With all of them waiting it took 1.88 s, and 1.85 without dashboards, while they got 133 answers a second. Each is one run on 2 x 25 boxes at 20 Mbit/s.
 
 The benchmark's first run said "wrong answer". It had taken a file in the spool's `.taking` folder for an acknowledged one, and jobs had always been too slow to show that.
 
