@@ -94,7 +94,7 @@ An independent tester (a model) ended a cut just at a close. The next forecast h
 
 To hold the short keys of every provisional result would mend it. But with a dozen boxes always dead every result is provisional, and one noisy count would hold a key for four weeks.
 So a sifted result holds its short keys only if rows have come since, if it left files out, or if a box that the newest result has still owes that window. An island cannot tell, and takes every provisional job's result so.
-The price: a collector that never vouches for an outage holds its keys until `table declare-lost`.
+The price: a collector that never vouches for an outage holds its keys until `table declare-lost`. The tester showed that with a box that was off for two windows, and patching does that daily. A time limit would be a guess that the backlog is not coming, so there is none.
 
 ## What held too much
 
