@@ -202,7 +202,12 @@ impl Service<'_> {
     async fn settle(&self, living: &[CollectorIndex], dead: &[NodeId]) {
         let (world, windows) = (self.world, &self.plot.windows);
         let (deadline, mut share) = (Instant::now() + MENDING_LIMIT, world.pick(&[0.0, 0.2]));
+        let mut given_up = self.given_up_windows();
         loop {
+            // The leader may give up a lost manifest only now. Its sources then owe their files and receipts again.
+            for window in self.given_up_windows().into_iter().filter(|&it| given_up.insert(it)) {
+                self.record.borrow_mut().forget_window(window);
+            }
             // Or a file that has only just been taken would be sent again, which costs a spool without leases 90 s.
             self.judge(self.note_removals());
             let owed = join_all(living.iter().map(|&index| self.resend(index, share))).await;

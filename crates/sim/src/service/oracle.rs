@@ -441,9 +441,7 @@ impl Service<'_> {
             return Ok(());
         }
         // So does a leader that gives up a manifest, which takes more than s lost disks.
-        let may_have_given_up =
-            self.world.scenario.regime == Regime::Amnesia && oracle.with_a_lost_manifest.contains(&window);
-        if !has_gone && may_have_given_up && state.input().is_lost(TABLE, window) {
+        if !has_gone && self.is_given_up(oracle, state, window) {
             return Ok(());
         }
         let retention = self.plot.retention_s.map_or(FOR_EVER, Duration::from_secs);
@@ -451,6 +449,18 @@ impl Service<'_> {
             Some(age) => Err((Promise::Retention, format!("window {window} expired {age:?} after its last file"))),
             None => Ok(()),
         }
+    }
+
+    fn is_given_up(&self, oracle: &Oracle, state: &State, window: Window) -> bool {
+        self.world.scenario.regime == Regime::Amnesia
+            && oracle.with_a_lost_manifest.contains(&window)
+            && state.input().is_lost(TABLE, window)
+    }
+
+    /// Those of which the leader has given up a manifest.
+    pub(super) fn given_up_windows(&self) -> BTreeSet<Window> {
+        let oracle = self.oracle.borrow();
+        oracle.expired.iter().copied().filter(|&it| self.is_given_up(&oracle, &oracle.state, it)).collect()
     }
 
     /// A file that leaves a spool has been acknowledged, unless all its rows were set aside.
