@@ -107,3 +107,22 @@ Listings take 1.5 to 2.5 s to reach the log, though the last files need only 1 s
 
 Three windows say little of the worst, and field links and the storm have not run on 2,000 boxes with this design. One machine cannot hold them.
 On the same 40 machines, with the release's code: what do more windows give, and do field links and the storm hold?
+
+## The fifth answer: steady but slow on crowded hosts, and the storm is not passed
+
+It ran at 4f9f1338. On eight machines that were looked at, other guests took 16 to 50% of the busy time, and 60% on the storm's leader. That was not looked at in the fourth run.
+
+| Run | Pinned, s | Result, s | |
+|---|---|---|---|
+| 60 faults, leader spared | 7.5, 7.3 | 11.5, 12.3 | Right, with one job each |
+| The leader among them | 16.2, 13.7 | 20.0, 18.4 | Right, with one job and one new term each |
+| Field links, leader spared | 8.5 | 14.5; every byte at 16.6 | Right |
+| Field links, leader struck | | 24.7 | The run's time limit came before its check |
+
+The worst window had 5.5 s of control on one segment, and 1,323 CPU-seconds after the close.
+The first suspects were two new changes: the last files are decoded as they are overheard, and a segment waits less for its last boxes. So 12dbf9d3 and 4f9f1338 ran the fleet grid side by side, with the leader struck, beside other work.
+They took 2.6, 5.3 and 4.6 s against 2.7, 4.3 and 5.4, and 265 CPU-seconds a window against 261. That points at the hosts, but does not rule out a loss that shows only at size.
+
+The storm ran on field links, for two windows. The calm one before took 18.9 s. There was one new term, and none that no fault had caused.
+Its windows had five and three jobs, whose first results were computed 14 and 13 s after the close. None had all spared segments within its slot, and nor had the live figures. An island's took 3.7 to 5.3 s.
+Two machines then stopped the run, since they had made their input too slowly, which may be why some files were lacking. No answer was checked. The storm needs input that is made beforehand.
