@@ -23,7 +23,7 @@ AUDIT_MARK, RECORD_MARK = "[next] ", "a record of the next release"
 CHANGES = [
     ("model/src/engine.rs", 'env!("CARGO_PKG_VERSION").to_owned()', '§ + "-next"'),
     ("log/src/version.rs", 'let name = env!("CARGO_PKG_VERSION").into();', 'let name = concat!(env!("CARGO_PKG_VERSION"), "-next").into();'),
-    ("log/src/version.rs", "= 1..=3;", "= 3..=4;"),
+    ("log/src/version.rs", "= 1..=4;", "= 4..=5;"),
     # The engine gives every key another token, so a job on both would split keys. No flag hides that.
     ("model/src/engine.rs", "pub const STAGE_SEMANTICS: u32 =", "§ 1000 +"),
     ("query/src/run/token.rs", "xxh3_64(row.data()) as Token", "(xxh3_64(row.data()) >> 32) as Token"),
@@ -33,7 +33,7 @@ CHANGES = [
     ("book/src/state.rs", "pub struct State {", "§\n    #[cbor(skip)]\n    pub marks_audit: bool,"),
     ("book/src/state.rs", "pub(crate) fn record(&mut self, by: Stamp, what: String) {",
      f'§\n        let what = if self.marks_audit {{ format!("{AUDIT_MARK}{{what}}") }} else {{ what }};'),
-    ("catalog/src/machine.rs", "self.0.set_rules(Rules::of(version));", "§ self.0.marks_audit = version >= 4;"),
+    ("catalog/src/machine.rs", "self.0.set_rules(Rules::of(version));", "§ self.0.marks_audit = version >= 5;"),
     ("book/src/restoring.rs", "self.set_rules(own.rules());", "§ self.marks_audit = own.marks_audit;"),
     # A field of a message, which this release skips.
     ("log/src/message.rs", "pub struct LeaderInfo {", "§\n    #[n(99)]\n    pub next: Option<u64>,"),
@@ -43,12 +43,12 @@ CHANGES = [
      '§\n    #[n(99)]\n    WitnessNext(#[cbor(n(0), with = "foreign")] LogId, #[n(1)] Vec<String>),'),
     ("log/src/service.rs", "Request::Witness { entry, jobs } =>", "Request::WitnessNext(entry, jobs) | §"),
     ("log/src/leadership.rs", "self.have_most_boxes_note(Request::Witness { entry: self.applied(), jobs })",
-     ("self.have_most_boxes_note(match self.cluster_version() { 3 => Request::Witness { entry: self.applied(), jobs }, "
+     ("self.have_most_boxes_note(match self.cluster_version() { 4 => Request::Witness { entry: self.applied(), jobs }, "
      "_ => Request::WitnessNext(self.applied(), jobs) })")),
     ("log/src/witness.rs", "    Voters(#[cbor(n(0), with = \"foreign\")] LogId, #[n(1)] BTreeSet<NodeId>),", "§\n    #[n(99)]\n    Next(#[n(0)] String),"),
     ("log/src/witness.rs", "Record::JobStarted(id) => self.job_ids.push(id),", "§ Record::Next(_) => {}"),
     ("log/src/witness.rs", "let identity = Record::Identity(context.config.identity);",
-     f'§\n        new.extend((context.cluster_version() >= 4).then(|| Record::Next("{RECORD_MARK}".into())));'),
+     f'§\n        new.extend((context.cluster_version() >= 5).then(|| Record::Next("{RECORD_MARK}".into())));'),
 ]  # fmt: skip
 
 

@@ -12,8 +12,10 @@ pub enum Rules {
     V1,
     /// Those of 0.7.0.
     V2,
-    #[default]
+    /// Those of 0.8.0.
     V3,
+    #[default]
+    V4,
 }
 
 /// What a cluster version changed. It covers the commands, messages and stored fields that the rule needs.
@@ -70,6 +72,17 @@ pub enum Rule {
     Warnings,
     /// A query can read each window's first result.
     FirstResults,
+
+    /// An all-clear rests on what the schedules' options state, and on nothing that is inferred from their SQL.
+    StatedAllClears,
+    /// A warning keeps its identity and an owner through a cut, a recovery and a restore.
+    KeptBoards,
+    /// No entry takes time that grows with the state.
+    BoundedEntries,
+    /// A recovery begins its epoch before it recalls anything, and deletes nothing by an unconfirmed setting.
+    OrderedRecovery,
+    /// Every doubt about a job's input is in its pin, and a payment names the files that paid.
+    PinnedDoubts,
 }
 
 impl Rule {
@@ -81,6 +94,7 @@ impl Rule {
             LoadDebts | StatedReach | Conflicts | SkippedRows | KnownShares | ConfirmedTables | DeclaredSources
             | ProvedStreams | RememberedInput | BackdatedLookups | ZonesOfResults | ThirdTableOptions | ShortPath
             | Warnings | FirstResults => Rules::V3,
+            StatedAllClears | KeptBoards | BoundedEntries | OrderedRecovery | PinnedDoubts => Rules::V4,
         }
     }
 }
@@ -91,7 +105,8 @@ impl Rules {
         match cluster_version {
             0 | 1 => Self::V1,
             2 => Self::V2,
-            _ => Self::V3,
+            3 => Self::V3,
+            _ => Self::V4,
         }
     }
 

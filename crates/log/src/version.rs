@@ -16,7 +16,7 @@ use xorcast_net::{Class, Kind};
 pub type ClusterVersion = u32;
 
 /// Those under which this program can serve. A release that raises the last keeps the one before it.
-pub const CLUSTER_VERSIONS: RangeInclusive<ClusterVersion> = 1..=3;
+pub const CLUSTER_VERSIONS: RangeInclusive<ClusterVersion> = 1..=4;
 
 /// What a box runs.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -38,7 +38,7 @@ use crate::{Blob, Digest, IntakeRules, Window};
 /// Raise this with any change to SQL's results, plans, tokens, placement designs, the XOR schedule or the choice of a
 /// batch's server. Boxes that differ in it take no part in each other's stages, because rows could be lost or doubled
 /// without any digest failing.
-pub const STAGE_SEMANTICS: u32 = 9;
+pub const STAGE_SEMANTICS: u32 = 10;
 
 /// A hash of a row's key or, where a stage sorts, its rank scaled to the whole range.
 pub type Token = u32;

@@ -33,7 +33,7 @@ async fn assert_rules(cluster: &Cluster, rules: Rules) {
 
 #[tokio::test(start_paused = true)]
 async fn a_new_grid_has_the_newest_rules_at_once() {
-    assert_rules(&Cluster::up(1, 7, Config::new(1, 1)).await, Rules::V3).await;
+    assert_rules(&Cluster::up(1, 7, Config::new(1, 1)).await, Rules::V4).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -43,7 +43,7 @@ fn sealed_files_volumes_and_held_rows_are_there_under_both_cluster_versions() {
     site.ok("cluster down --cluster c");
     site.ok("cluster up --cluster c");
     assert_is_whole(&site, &late);
-    assert_eq!(version(), 3);
+    assert_eq!(version(), 4);
 }
 
 #[test]

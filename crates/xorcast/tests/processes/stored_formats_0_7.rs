@@ -47,7 +47,7 @@ fn what_was_settled_stays_so_under_both_cluster_versions() {
     site.ok("cluster up --cluster c");
     assert_jobs_are_as_stored(&site, &[]);
     assert_windows_are_final(&site);
-    assert_eq!(version(), 3);
+    assert_eq!(version(), 4);
     site.fails("schedule result --cluster c --name history --window 2027-01-09T17:30Z --output out.csv", 4, "");
 }
 
