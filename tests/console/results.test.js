@@ -243,6 +243,34 @@ test("live figures go when their only file is withdrawn, and when the SQL fails"
   xorcast("schedule remove --name gone");
 });
 
+test("each command that the page advises makes its window final", async (t) => {
+  createTable("mended");
+  const [silent, unnamed, flawed, lost] = [windowBack(5), windowBack(4), windowBack(3), windowBack(2)];
+  for (const window of [windowBack(6), unnamed]) await feedWhole("mended", window);
+  for (const window of [silent, flawed, lost]) await feed("mended", "n002", window, SMALL);
+  deliver("n003/mended", flawed, readings(flawed, [["mill", "1"], ["mill", "many"]]));
+  for (const [name, text] of Object.entries({ "late.csv": readings(unnamed, [["late", "1"]]), [`${lost}.receipt`]: `${"0".repeat(64)}  lost.csv\n` })) {
+    write(name, text);
+    move(name, `c/spool/n003/mended/${name}`);
+  }
+  schedule("mended", silent);
+  const page = await open(t);
+  /** @type {[string, string, string][]} */
+  const cases = [[silent, "no receipt", "declare-lost"], [unnamed, "no receipt names", "dismiss"], [flawed, "is flawed", "dismiss"], [lost, "not delivered", "withdraw"]];
+  for (const [window, reason, verb] of cases) {
+    await page.evaluate((hash) => (location.hash = hash), `schedule=mended&window=${window}`);
+    await shows(page, "#verdict", new RegExp(`mended for ${window}[^]*${reason}[^]*What to do`));
+    const advised = await eventually(async () => {
+      const first = await page.locator(".advice code").first().innerText();
+      assert.match(first, new RegExp(`^xorcast table ${verb} .* --cluster FOLDER$`), await textOf(page, "#verdict"));
+      return first;
+    });
+    xorcast(advised.slice("xorcast ".length, -" --cluster FOLDER".length).replace("NAME", window === lost ? "lost.csv" : "late.csv"));
+    await shows(page, "#verdict h2", /FINAL/i);
+  }
+  xorcast("schedule remove --name mended");
+});
+
 test("the page says what to do about a provisional window and why one is absent, by the box's clock", async (t) => {
   const [first, short] = [windowBack(4), windowBack(3)];
   createTable("advised");

@@ -1,5 +1,6 @@
 // What is firing, in a real browser.
 
+/** @import {Page} from "playwright-core" */
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { fileURLToPath } from "node:url";
@@ -30,6 +31,75 @@ test("warnings come first, as text, and go with the token", async (t) => {
 
   await page.getByRole("button", { name: "Sign out" }).click();
   assert.equal(await textOf(page, "#firing"), "");
+});
+
+const HOT = { schedule: "hot", key_column: "circuit", window: windowBack(1), stale: false, trouble: null, unknown_count: 0, unknown_keys: {} };
+const CALM = { firing: [], alerts: [HOT], receivers: [], node: "n000", island: false };
+const WARNING = { schedule: "hot", key: "F", since: windowBack(1), window: windowBack(1), figures: {}, unknown: null };
+
+/** @type {(page: Page, text: string) => Promise<void>} */
+const untilTitle = (page, text) => eventually(async () => assert.equal(await textOf(page, "#warnings h2"), text));
+
+/** @type {(page: Page, json: object, status?: number) => Promise<unknown>} */
+const answerWith = (page, json, status = 200) => page.route("**/v1/warnings?", (route) => route.fulfill({ json, status }));
+
+test("a box that is paused or dead gives no all-clear", async (t) => {
+  xorcast("warning dismiss --name hot --key <b>Mill</b>");
+  const page = await open(t, { box: 2 });
+  await page.locator("#warnings h2").waitFor();
+  const calm = await textOf(page, "#warnings h2");
+  for (const [fault, cure] of [["pause", "resume"], ["kill", "restart"]]) {
+    xorcast(`cluster fault ${fault} n002`);
+    await untilTitle(page, "Warnings are unknown").finally(() => xorcast(`cluster fault ${cure} n002`));
+    await untilTitle(page, calm);
+  }
+});
+
+test("only a present answer without a doubt is an all-clear", async (t) => {
+  const page = await open(t);
+  const stale = { ...WARNING, key: null, figures: { reason: "no readings" } };
+  /** @type {[object, string, RegExp][]} */
+  const answers = [
+    [{ firing: [stale], alerts: [{ ...HOT, stale: true }] }, "No all-clear", /hot is stale: no readings/],
+    [{ alerts: [{ ...HOT, trouble: "its result is void" }] }, "No all-clear", /hot cannot judge: its result is void/],
+    [{ alerts: [{ ...HOT, window: null }] }, "No all-clear", /hot has judged no result/],
+    [{ alerts: [{ ...HOT, unknown_count: 2, unknown_keys: { a: "it lacks half", b: "it lacks half" } }] }, "No all-clear", /2 keys\.\s*a, b: it lacks half/],
+    [{ island: true }, "No all-clear", /This island/],
+  ];
+  for (const [answer, title, text] of answers) {
+    await answerWith(page, { ...CALM, ...answer });
+    await eventually(async () => assert.match(await textOf(page, "#warnings"), text));
+    await untilTitle(page, title);
+  }
+  for (const fail of [() => answerWith(page, { message: "no box judges" }, 503), () => page.route("**/v1/warnings?", () => {})]) {
+    await answerWith(page, CALM);
+    await untilTitle(page, "No warnings");
+    await fail();
+    await untilTitle(page, "Warnings are unknown");
+  }
+  // Nor does a page that has never had an answer look like one without alerts.
+  await answerWith(page, { message: "no box judges" }, 503);
+  await page.reload();
+  await page.getByText("Anything may be firing: no box judges").waitFor();
+});
+
+test("all warnings are listed, the worst first, and a phone breaks no key", async (t) => {
+  const page = await open(t, { width: 390 });
+  const firing = Array.from({ length: 254 }, (_, at) => ({ ...WARNING, key: `Mill-Lane-${at}`, figures: { worst_kw: `${-101 - at}`, rating_kw: "100" } }));
+  await answerWith(page, { ...CALM, firing });
+  await untilTitle(page, "254 warnings");
+  const keys = page.locator("#firing b a");
+  assert.deepEqual(await keys.allInnerTexts(), firing.map(({ key }) => key).toReversed());
+  assert.equal(await keys.first().evaluate((it) => it.getClientRects().length), 1);
+});
+
+test("a kept warning says how old its figures are, and leads to their window", async (t) => {
+  const page = await open(t);
+  await answerWith(page, { ...CALM, firing: [{ ...WARNING, key: "quiet", figures: { kw: "400" }, unknown: "it lacks half" }] });
+  await page.getByText(`Last seen in ${WARNING.window}, and may no longer stand: kw = 400`).waitFor();
+  await page.locator("#firing").getByRole("link", { name: "quiet" }).click();
+  await page.getByText("Follow the newest result.").click();
+  await eventually(async () => assert.equal(await page.locator("#search").inputValue(), ""));
 });
 
 test("the shipped recipes warn of tomorrow's peak, and the warning leads to the load, the forecast and the rating", async (t) => {

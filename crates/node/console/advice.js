@@ -54,18 +54,39 @@ async function absencesOf({ name, tables, window_s }, slots) {
   });
 }
 
-/** @type {(it: MissingSource) => string} */
-const optionsOf = ({ node, source }) => (source.startsWith("@") ? `--source ${source}` : `--node ${node}${source === "." ? "" : ` --source ${source}`}`);
+/** @type {(word: string) => string} As a shell takes it. */
+const quoted = (word) => (/^[\w@.:/-]+$/.test(word) ? word : `'${word.replaceAll("'", "'\\''")}'`);
+
+/** @type {(...words: string[]) => string} */
+const command = (...words) => `\`xorcast ${words.map(quoted).join(" ")} --cluster FOLDER\``;
+
+/**
+ * What mends each thing that a source owes. The reasons that are not named here have their own remedy.
+ * @param {MissingSource} debt
+ */
+function remediesOf({ table, window, node, source, lacks_receipt, reason }) {
+  const whose = source.startsWith("@") ? ["--source", source] : ["--node", node, ...(source === "." ? [] : ["--source", source])];
+  const run = (/** @type {string} */ verb, /** @type {string[]} */ ...more) => command("table", verb, "--table", table, "--window", window, ...whose, ...more);
+  const [withdraw, keep] = [run("withdraw", "--file", "NAME"), run("dismiss", "--keep-rows")];
+  return [
+    lacks_receipt && !reason.includes("left alone") && `Have each collector send what is missing, or wait for its box. Only if that will never come, give it up, as with ${run("declare-lost")}.`,
+    reason.includes("has not delivered") && `Put each file that has not been delivered into its spool again. Only if it is lost, run ${withdraw}.`,
+    reason.includes("no receipt names") && `For a file that no receipt names, have its collector send a further receipt. If it cannot, run ${run("dismiss", "--keep-rows", "--file", "NAME")}, or ${withdraw} if the file is wrong.`,
+    reason.includes("--keep-rows") && `If the rows of a file in doubt count, run ${keep}. If it is a copy, or a mended one has come, run ${withdraw}.`,
+  ];
+}
 
 /** @param {Job} job A provisional one. */
-function stepsOf({ missing_sources: [debt], refused_files, left_out_segments, left_out_files, incomplete_results, unconfirmed_tables = [] }) {
-  const giveUp = debt && `xorcast table declare-lost --table ${debt.table} --window ${debt.window} ${optionsOf(debt)}`;
+function stepsOf({ missing_sources, refused_files, left_out_segments, left_out_files, incomplete_results, unconfirmed_tables = [] }) {
+  // Each remedy once, for the first source that needs it.
+  const remedies = missing_sources.map(remediesOf).reduce((first, next) => next.map((it, place) => first[place] || it), []);
+  const isAwaited = (/** @type {{node: string}} */ { node }) => !missing_sources.some((it) => it.node === node && it.reason.includes("--keep-rows"));
   return [
-    giveUp && `Have each collector send what is missing, or wait for its box. Only if that will never come, give it up, as with \`${giveUp}\`.`,
-    refused_files.length ? "A file that was refused needs `xorcast table dismiss`, and a wrong one `xorcast table withdraw`." : "",
+    ...remedies,
+    refused_files.some(isAwaited) ? "Deliver a refused file again, mended, if you can. Then run `xorcast table dismiss` for its window." : "",
     left_out_segments.length || left_out_files.length ? "Bring back the boxes that are out of reach. The window then runs again by itself." : "",
     incomplete_results.length ? `Look at ${names(incomplete_results.map((it) => it.table))}. This runs again when those windows have.` : "",
-    ...unconfirmed_tables.map((table) => `Once table ${table} is as it should be, run \`xorcast confirm --table ${table}\`.`),
+    ...unconfirmed_tables.map((table) => `Once table ${table} is as it should be, run ${command("confirm", "--table", table)}.`),
   ];
 }
 

@@ -4,7 +4,7 @@
 /** @typedef {{name: string, leader: string | null, adrift_s: number | null, dark_segments: number[], faults_max: number, boxes: Box[]}} Status */
 /** @typedef {{id: string, window: string, asOfUnixMs: number, logHeardUnixMs: number, segments: number[], isOfIsland: boolean, conflictingRows: number, file: Blob}} Live */
 /** @typedef {{at_s: number, kind: string, boxes: string[], detail: string}} JobEvent */
-/** @typedef {{table: string, window: string, node: string, source: string, reason: string}} MissingSource */
+/** @typedef {{table: string, window: string, node: string, source: string, lacks_receipt: boolean, reason: string}} MissingSource */
 /**
  * @typedef {object} Job
  * @property {string} job_id
@@ -71,12 +71,16 @@
  */
 /** @typedef {{key: string, missing_share: number | null}} KeyShare */
 /** @typedef {{missing_share: number | null, key_column: string | null, keys: KeyShare[]}} Missing */
-/** @typedef {{schedule: string, key: string | null, since: string, figures: Record<string, string>, unknown: string | null}} Warning */
-/** @typedef {{schedule: string, window: string | null, stale: boolean, unknown_count: number, unknown_keys: Record<string, string>}} Alert */
+/** @typedef {{schedule: string, key: string | null, since: string, window: string, figures: Record<string, string>, unknown: string | null}} Warning */
+/** @typedef {{schedule: string, window: string | null, stale: boolean, trouble: string | null, unknown_count: number, unknown_keys: Record<string, string>}} Alert */
 /** @typedef {{firing: Warning[], alerts: Alert[], receivers: {name: string, error: string | null}[], island: boolean}} Warnings */
 
 const TOKEN_KEY = "xorcast-token";
 const SILENCE_MS_MAX = 20_000;
+/** Every refresh asks the leader, over the shared segments. */
+export const REFRESH_MS = 3000;
+/** A refresh that takes longer goes on, but the page says that it is out of date. */
+export const ANSWER_MS_USUAL_MAX = 2000;
 
 export class Unauthorized extends Error {}
 /** What was asked for is not there, or not yet. */

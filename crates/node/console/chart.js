@@ -58,7 +58,9 @@ const path = (kind, steps) => shape("path", { class: kind, d: steps.join("") });
 export function chart(points, span, chosen, outlook) {
   const drawn = points.filter(isFinite);
   const [forecast = [], bound = []] = [outlook?.forecast.filter(isFinite), outlook?.bound.filter(isFinite)];
-  const ratings = [{ cell: outlook?.rating ?? "" }].filter(isFinite);
+  // Export counts as load, so the rating lies on each side of zero that the feeder reaches.
+  const sides = new Set([...drawn, ...forecast, ...bound].map(({ cell }) => (toNumber(cell) < 0 ? -1 : 1)));
+  const ratings = [{ cell: outlook?.rating ?? "" }].filter(isFinite).flatMap(({ cell }) => [...sides].map((side) => ({ cell: String(side * toNumber(cell)) })));
   const ticks = scaleOf([...drawn, ...forecast, ...bound, ...ratings].map(({ cell }) => toNumber(cell)));
   const [top = 1, bottom = 0] = [ticks[0], ticks.at(-1)];
   const down = (/** @type {number} */ value) => (100 * (top - value)) / (top - bottom);

@@ -12,12 +12,7 @@ import { forgetResult, showLive, showResult } from "./result.js";
 import { stateOf } from "./state.js";
 import { subjectOf } from "./subject.js";
 import { verdict } from "./verdict.js";
-import { forgetWarnings, showWarnings } from "./warnings.js";
-
-/** Every refresh asks the leader, over the shared segments. */
-const REFRESH_MS = 3000;
-/** A refresh that takes longer goes on, but the page says that it is out of date. */
-const ANSWER_MS_USUAL_MAX = 2000;
+import { refreshWarnings } from "./warnings.js";
 
 /** Answers to an earlier refresh are dropped. */
 let round = 0;
@@ -34,7 +29,6 @@ async function update(isCurrent) {
   const status = await api.status();
   if (!isCurrent()) return;
   showSignIn(false);
-  void showWarnings();
   isolation = overview.isolation(status);
   draw(find("#grid"), overview.grid(status));
   island = adrift(status) && `${adrift(status)} ${isolation}`;
@@ -90,13 +84,13 @@ async function refresh() {
   const mine = ++round;
   if (api.token.get() === null) return showSignIn(true);
   if (document.hidden) return showTrouble(outOfDate("it was in the background."));
-  timer = window.setTimeout(() => showTrouble(outOfDate(island || isolation || "the box has not answered yet.")), ANSWER_MS_USUAL_MAX);
+  timer = window.setTimeout(() => showTrouble(outOfDate(island || isolation || "the box has not answered yet.")), api.ANSWER_MS_USUAL_MAX);
   const error = await update(() => mine === round).then(() => null, (/** @type {Error} */ cause) => cause);
   if (mine !== round) return;
   clearTimeout(timer);
   if (error instanceof api.Unauthorized) return signOut(error.message);
   showTrouble(error ? outOfDate(isolation || error.message) : island, Boolean(error));
-  timer = window.setTimeout(refresh, REFRESH_MS);
+  timer = window.setTimeout(refresh, api.REFRESH_MS);
 }
 
 /**
@@ -121,8 +115,12 @@ function signOut(reason) {
   forgetResult();
   forgetLive();
   forgetFindings();
-  forgetWarnings();
   showTrouble(reason);
+  refreshAll();
+}
+
+function refreshAll() {
+  void refreshWarnings();
   void refresh();
 }
 
@@ -131,7 +129,7 @@ find("#sign-in").addEventListener("submit", (event) => {
   const input = /** @type {HTMLInputElement} */ (find("#token"));
   api.token.set(input.value);
   input.value = "";
-  void refresh();
+  refreshAll();
 });
 find("#sign-out").addEventListener("click", () => signOut(""));
 window.addEventListener("hashchange", async () => {
@@ -142,5 +140,5 @@ window.addEventListener("hashchange", async () => {
   find("#verdict").scrollIntoView({ block: "nearest" });
 });
 turnJobsBy(refresh);
-document.addEventListener("visibilitychange", refresh);
-void refresh();
+document.addEventListener("visibilitychange", refreshAll);
+refreshAll();

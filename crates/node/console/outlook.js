@@ -2,7 +2,7 @@
 
 /** @import {Schedule} from "./api.js" */
 import * as api from "./api.js";
-import { parseCsv } from "./csv.js";
+import { parseCsv, toNumber } from "./csv.js";
 
 /** @typedef {{unixMs: number, cell: string}} Value */
 /** @typedef {{loadSchedule: string, forecast: Value[], bound: Value[], rating: string, isProvisional: boolean}} Outlook */
@@ -34,5 +34,11 @@ export async function outlookOf({ schedule, window, keyColumn, key }, rating) {
   const own = rows.filter((row) => cellOf(row, keyColumn) === key && cellOf(row, TIME_COLUMN));
   const valuesOf = (/** @type {string} */ name) =>
     own.map((row) => ({ unixMs: Date.parse(cellOf(row, TIME_COLUMN)), cell: cellOf(row, name) })).toSorted((a, b) => a.unixMs - b.unixMs);
-  return { loadSchedule: load.name, forecast: valuesOf(LOAD_COLUMN), bound: valuesOf(BOUND_COLUMN), rating, isProvisional: job.provisional };
+  const expected = valuesOf(LOAD_COLUMN);
+  // For a feeder that exports, the worst lies as far below the forecast.
+  const bound = valuesOf(BOUND_COLUMN).map(({ unixMs, cell }, place) => {
+    const kw = toNumber(expected[place]?.cell ?? "");
+    return { unixMs, cell: cell && kw < 0 ? String(2 * kw - toNumber(cell)) : cell };
+  });
+  return { loadSchedule: load.name, forecast: expected, bound, rating, isProvisional: job.provisional };
 }

@@ -284,10 +284,14 @@ async function download() {
   }
 }
 
-/** A warning's link names its key. */
+/** @type {string | null} */
+let keyOfAddress = null;
+
+/** A warning's link names its key. That leaves with the address, unless the reader has typed since. */
 function findKeyOfAddress() {
   const key = new URLSearchParams(location.hash.slice(1)).get("key");
-  if (key !== null) [search.value, pressed] = [key, undefined];
+  if (key !== null || search.value === keyOfAddress) [search.value, pressed] = [key ?? "", undefined];
+  keyOfAddress = key;
 }
 
 findKeyOfAddress();

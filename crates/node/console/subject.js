@@ -26,8 +26,11 @@ import { closeOf, hasResult, shownRun } from "./state.js";
  */
 export async function subjectOf(address, schedules, slots, recent) {
   const slotsOf = (/** @type {string | null} */ name) => slots.filter((slot) => slot.schedule === name);
-  const chosen = address.get("job");
   const followed = address.get("schedule") ?? schedules[0]?.name ?? null;
+  // A kept warning leads to the last window that had its key.
+  const window = address.get("window");
+  const asked = followed !== null && window !== null ? await api.resultOf(followed, window) : null;
+  const chosen = address.get("job") ?? asked?.job_id ?? null;
   const id = chosen ?? slotsOf(followed).find(hasResult)?.job_id ?? null;
   const job = id === null ? null : (recent.find((it) => it.job_id === id && it.state !== "running") ?? (await api.job(id)));
   const name = chosen === null ? followed : (job?.schedule ?? null);

@@ -35,7 +35,7 @@ export function verdict(subject, schedules, findings) {
     job.later_rows ? alarm(`It lacks ${counted(job.later_rows, "row")} that arrived after its input was fixed.`) : "",
     job.given_up_boxes.length ? alarm(`Readings of ${names(job.given_up_boxes)} were given up, so a load may be higher than it looks.`) : "",
     job.conflicting_rows && !job.provisional ? alarm(`${conflicts(job)}.`) : "",
-    job.set_aside_rows ? alarm(`It lacks ${counted(job.set_aside_rows, "row")} set aside for an implausible time.`) : "",
+    job.set_aside_rows ? alarm(`It lacks ${counted(job.set_aside_rows, "row")} set aside for a value that cannot be read, or a time that is implausible.`) : "",
     [null, job.job_id].includes(subject.resultId) ? advice(name, job, findings) : "",
   ];
 }
