@@ -2,6 +2,7 @@
 
 mod budget;
 pub mod cbor;
+pub mod checked;
 mod cpu;
 mod digest;
 mod disk_reserve;
@@ -25,6 +26,7 @@ pub mod wire;
 pub mod writes;
 
 pub use budget::{Cache, MemoryBudget, Reservation};
+pub use checked::{CheckedFile, CheckedPath, CheckedWriter};
 pub use cpu::{Cpu, STACK_BYTES};
 pub use digest::Digest;
 pub use disk_reserve::DiskReserve;

@@ -1,4 +1,4 @@
-//! Bytes that stay in memory while the budget lasts, and go to disk when it does not.
+//! Bytes that stay in memory while the budget lasts, and go to disk when it does not. Reads from the disk are checked.
 
 use std::fs::File;
 use std::io;
@@ -12,7 +12,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::fs::FallocateFlags;
 
-use crate::{DiskReserve, MemoryBudget, Reservation};
+use crate::checked::Sums;
+use crate::{CheckedWriter, DiskReserve, MemoryBudget, Reservation};
 
 /// Makes [`Blob`]s. Its spill file has no name, so the system frees it even after a crash.
 #[derive(Clone, Debug)]
@@ -48,6 +49,11 @@ impl Scratch {
     /// It is emptied when the box starts.
     pub fn folder(&self) -> &std::path::Path {
         &self.0.dir
+    }
+
+    /// For a reader that needs a whole file.
+    pub fn new_file(&self) -> io::Result<CheckedWriter> {
+        CheckedWriter::new_in(&self.0.dir, self.0.reserve.clone())
     }
 
     pub fn with_budget(&self, budget: MemoryBudget) -> Self {
@@ -87,7 +93,7 @@ impl Scratch {
         let file = self.spill_file().map_err(named)?;
         let offset = self.0.spilled_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         file.write_all_at(bytes, offset).map_err(named)?;
-        Ok(Blob(Arc::new(Place::Disk { file, offset, len: bytes.len() })))
+        Ok(Blob(Arc::new(Place::Disk { file, offset, len: bytes.len(), sums: Sums::of(bytes) })))
     }
 
     fn spill_file(&self) -> io::Result<Arc<File>> {
@@ -105,7 +111,7 @@ pub struct Blob(Arc<Place>);
 #[derive(Debug)]
 enum Place {
     Memory { bytes: Bytes, _reservation: Reservation },
-    Disk { file: Arc<File>, offset: u64, len: usize },
+    Disk { file: Arc<File>, offset: u64, len: usize, sums: Sums },
 }
 
 impl Blob {
@@ -125,16 +131,19 @@ impl Blob {
         assert!(range.start <= range.end && range.end <= self.len());
         match &*self.0 {
             Place::Memory { bytes, .. } => Ok(bytes.slice(range)),
-            Place::Disk { file, offset, .. } => {
-                let mut bytes = vec![0; range.len()];
-                file.read_exact_at(&mut bytes, offset + range.start as u64)?;
-                Ok(bytes.into())
+            Place::Disk { file, offset, len, sums } => {
+                sums.read(file, *offset..offset + *len as u64, range.start as u64..range.end as u64)
             }
         }
     }
 
     pub fn read_all(&self) -> io::Result<Bytes> {
         self.read(0..self.len())
+    }
+
+    /// Whether a read has found it so. Whoever keeps it for later should then let it go.
+    pub fn is_damaged(&self) -> bool {
+        matches!(&*self.0, Place::Disk { sums, .. } if sums.check().is_err())
     }
 
     /// The bytes, unless they are on disk.
@@ -148,7 +157,7 @@ impl Blob {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        if let Self::Disk { file, offset, len } = self {
+        if let Self::Disk { file, offset, len, .. } = self {
             // Where holes are not supported, the space comes back when the file is closed.
             _ = rustix::fs::fallocate(
                 &**file,
@@ -174,6 +183,15 @@ mod tests {
         drop((first, second));
         assert_eq!(third.read_all().unwrap(), "ABCDEFGH");
         assert_eq!(scratch.budget().used_bytes(), 0);
+    }
+
+    #[test]
+    fn a_flipped_bit_fails_the_reads_of_its_blob_alone() {
+        let scratch = Scratch::new(MemoryBudget::new(0), std::env::temp_dir());
+        let blobs = [[1; 5_000], [2; 5_000]].map(|bytes| scratch.spill(&bytes).unwrap());
+        scratch.spill_file().unwrap().write_all_at(&[3], 9_999).unwrap();
+        assert!(blobs[1].read(4_500..4_501).is_err() && blobs[1].is_damaged());
+        assert!(blobs[0].read_all().is_ok() && !blobs[0].is_damaged());
     }
 
     #[test]

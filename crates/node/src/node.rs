@@ -215,6 +215,10 @@ impl Node {
         self.streams.as_ref().expect("they start with the box")
     }
 
+    pub fn scratch(&self) -> &Scratch {
+        &self.scratch
+    }
+
     pub fn disk_reserve(&self) -> &DiskReserve {
         self.scratch.disk_reserve()
     }

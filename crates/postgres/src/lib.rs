@@ -22,7 +22,6 @@ mod statement;
 mod untyped;
 mod writes;
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -59,9 +58,9 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn new(node: Node, tokens: Tokens, scratch_dir: PathBuf) -> Self {
+    pub fn new(node: Node, tokens: Tokens) -> Self {
         let (cancellers, cancel_keys) = Default::default();
-        let answers = Answers::new(scratch_dir, node.disk_reserve().clone());
+        let answers = Answers::new(node.scratch().clone());
         Self { node, tokens, answers, sessions: Arc::new(Semaphore::new(SESSIONS_MAX)), cancellers, cancel_keys }
     }
 

@@ -3,14 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
 use parking_lot::Mutex;
 use pgwire::api::portal::Format;
 use pgwire::api::results::{FieldInfo, QueryResponse, Response, Tag};
 use pgwire::api::{ClientInfo, ConnectionGuard, ConnectionHandle, PidSecretKeyGenerator, Type};
 use pgwire::error::{PgWireError, PgWireResult};
 use pgwire::messages::response::TransactionStatus;
-use tokio::io::AsyncWriteExt;
 use tokio::sync::{OwnedSemaphorePermit, SetOnce};
 use tokio::time::timeout;
 use xorcast_model::engine::OutputFormat;
@@ -299,14 +297,9 @@ impl Session {
         let limit = if statement_timeout.is_zero() { Duration::MAX } else { statement_timeout };
         let answer = timeout(limit, self.answer(who, request, is_repeatable)).await;
         let answer = answer.map_err(|_| error(code::CANCELLED, "the query was cancelled, by statement_timeout"))?;
-        let Answer { columns, notices, mut file } = answer?;
-        let mut parquet = tokio::fs::File::from_std(tempfile::tempfile_in(&self.server.answers.dir)?);
-        while let Some(piece) = file.pieces.try_next().await.map_err(refusal)? {
-            self.server.node.disk_reserve().admit(piece.len())?;
-            parquet.write_all(&piece).await?;
-        }
-        parquet.flush().await?;
-        let rows = self.server.answers.of_parquet(rows::fields(&columns, format)?, parquet.into_std().await);
+        let Answer { columns, notices, file } = answer?;
+        let parquet = self.server.node.scratch().new_file()?.write_stream(file.pieces).await.map_err(refusal)?;
+        let rows = self.server.answers.of_parquet(rows::fields(&columns, format)?, parquet.open()?);
         Ok((rows, notices))
     }
 }

@@ -14,7 +14,7 @@ fn main() -> Outcome {
         return Err("usage: speed SCHEMA_FILE DATA_FILE".into());
     };
     let table = Table::parse(&std::fs::read_to_string(schema)?)?;
-    let batches: Vec<_> = table.read(data.as_ref(), data)?.collect::<Result<_, _>>()?;
+    let batches: Vec<_> = table.read(data, data)?.collect::<Result<_, _>>()?;
     let row_count: usize = batches.iter().map(RecordBatch::num_rows).sum();
     let time = |name: &str, work: &dyn Fn() -> Outcome| -> Outcome {
         let mut best = Duration::MAX;
@@ -26,7 +26,7 @@ fn main() -> Outcome {
         println!("{name:16}{:7.1} ns a row", best.as_nanos() as f64 / row_count as f64);
         Ok(())
     };
-    time("read", &|| Ok(table.read(data.as_ref(), data)?.try_for_each(|batch| black_box(batch).map(drop))?))?;
+    time("read", &|| Ok(table.read(data, data)?.try_for_each(|batch| black_box(batch).map(drop))?))?;
     time("write CSV", &|| {
         let mut out = Vec::new();
         for batch in &batches {

@@ -20,7 +20,9 @@ use arrow::util::display::FormatOptions;
 pub use alteration::Alteration;
 pub use definition::{Table, type_name};
 pub use key::Key;
-pub use read::{BadRows, CsvAs, MESSAGE_END, MessageRow, Reader, garbled_lines, infer, measurements, message_rows};
+pub use read::{
+    BadRows, CsvAs, MESSAGE_END, MessageRow, ParquetBytes, Reader, garbled_lines, infer, measurements, message_rows,
+};
 pub use rereading::Rereading;
 pub use write::{
     ParquetWriter, columns_as_csv, csv_header, has_lone_empty_cell, lacking_column, read_result, result_columns,

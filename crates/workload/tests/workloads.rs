@@ -65,8 +65,7 @@ fn a_compact_workload_has_the_same_rows() {
     let read_back = |is_compact, names: [&str; 2]| {
         let (dir, mut text) = (tempdir().unwrap(), Vec::new());
         Meters { rows: 50_000, is_compact, ..meters(Shape::Metro) }.write(dir.path(), &|_, _| ()).unwrap();
-        for batch in names.iter().flat_map(|name| table.read(&dir.path().join("input/n001").join(name), name).unwrap())
-        {
+        for batch in names.iter().flat_map(|name| table.read(dir.path().join("input/n001").join(name), name).unwrap()) {
             xorcast_table::write_csv_rows(&batch.unwrap(), &mut text).unwrap();
         }
         String::from_utf8(text).unwrap()
@@ -83,7 +82,7 @@ fn every_file_fits_the_schema_and_the_window() {
     let written = Meters { rows: 50_000, ..meters(Shape::Local) }.write(dir.path(), &progress).unwrap();
     let table = Table::parse(&fs::read_to_string(dir.path().join("schema.sql")).unwrap()).unwrap();
     let (mut windows, mut row_count) = (BTreeSet::<Window>::new(), 0);
-    for batch in files(dir.path()).into_keys().flat_map(|path| table.read(&dir.path().join(path), "file").unwrap()) {
+    for batch in files(dir.path()).into_keys().flat_map(|path| table.read(dir.path().join(path), "file").unwrap()) {
         let batch = batch.unwrap();
         let times = batch.column(0).as_primitive::<TimestampMicrosecondType>().values();
         windows.extend(times.iter().map(|time_us| Window::containing(time_us / 1_000_000, table.window_s())));

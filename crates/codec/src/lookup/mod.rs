@@ -83,6 +83,10 @@ impl Lookup {
         self.parts.iter().map(Blob::len).sum()
     }
 
+    pub fn is_damaged(&self) -> bool {
+        self.parts.iter().any(Blob::is_damaged)
+    }
+
     pub fn memory_bytes(&self) -> usize {
         self.parts.iter().flat_map(Blob::in_memory).map(<[u8]>::len).sum()
     }

@@ -85,6 +85,8 @@ impl Lookups {
 
     fn replica(&self, digest: Digest, bytes: u64) -> Arc<Replica> {
         let Kept { objects, uses, bytes: kept_bytes } = &mut *self.kept.lock();
+        let is_damaged = |it: &Replica| it.chunks.get().is_some_and(|chunks| chunks.iter().any(Blob::is_damaged));
+        objects.extract_if(digest..=digest, |_, it| is_damaged(&it.1)).for_each(|(_, it)| *kept_bytes -= it.1.bytes);
         let (last_use, replica) = objects.entry(digest).or_insert_with(|| {
             let bytes = bytes.max(OBJECT_BYTES_MIN);
             *kept_bytes += bytes;

@@ -42,6 +42,9 @@ pub struct Diagnosis {
     #[serde(default)]
     pub far_round_trip_ms: Option<u64>,
     pub disk_is_failing: bool,
+    /// Temporary and spooled files that gave back other bytes than they had, since the box started.
+    #[serde(default)]
+    pub damaged_files: u64,
     pub disk_bytes: u64,
     /// 0 if it has run out of inodes.
     pub disk_free_bytes: u64,
@@ -82,6 +85,7 @@ impl Node {
                 .collect(),
             far_round_trip_ms: None,
             disk_is_failing: log.disk_is_failing || self.vault.disk_is_failing(),
+            damaged_files: xorcast_model::checked::damaged_files(),
             disk_bytes: disk.f_blocks * disk.f_frsize,
             disk_free_bytes: (disk.f_bavail * disk.f_frsize).min(self.scratch.disk_reserve().free_bytes()),
             spool_errors: self.streams().errors().into_iter().chain(self.spool_status.errors()).collect(),

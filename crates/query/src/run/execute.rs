@@ -124,7 +124,7 @@ fn execute_in_batches(
 fn context_for(frugal_rows: Option<usize>, resources: Option<&Resources>) -> datafusion::common::Result<TaskContext> {
     let (mut runtime, mut config) = (RuntimeEnvBuilder::new(), SESSION.config().clone());
     if let Some(resources) = resources {
-        let mut spills = spill_files::in_folder_of(&resources.scratch)?;
+        let mut spills = spill_files::in_folder_of(&resources.scratch);
         if frugal_rows.is_some() {
             spills.set_max_spill_merge_fan_in(FRUGAL_MERGED_RUNS_MAX);
         }

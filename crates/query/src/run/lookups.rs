@@ -134,7 +134,8 @@ impl Lookups {
         };
         let built = {
             let mut held = slot.lock();
-            held.clone().map_or_else(|| build(joined, sides), Ok).inspect(|lookup| *held = Some(lookup.clone()))
+            let sound = held.take().filter(|it| !it.is_damaged());
+            sound.map_or_else(|| build(joined, sides), Ok).inspect(|lookup| *held = Some(lookup.clone()))
         };
         drop(slot);
         self.trim(memory_bytes_max(sides.resources));

@@ -1,7 +1,6 @@
-//! DataFusion's spill files, with every write asking the disk's reserve first.
+//! DataFusion's spill files, as blobs on the disk. So they leave the log its room, and their reads are checked.
 
 use std::io::{self, Write};
-use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
 
@@ -9,76 +8,115 @@ use bytes::Bytes;
 use datafusion::common::Result;
 use datafusion::execution::disk_manager::{DiskManager, DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::{SpillFile, SpillWriter, TempFileFactory};
-use futures::Stream;
-use xorcast_model::{DiskReserve, Scratch};
+use futures::{Stream, stream};
+use parking_lot::Mutex;
+use xorcast_model::{Blob, Scratch};
 
-pub fn in_folder_of(scratch: &Scratch) -> Result<DiskManagerBuilder> {
-    let folder = DiskManagerMode::Directories(vec![scratch.dir().to_owned()]);
-    let plain = DiskManager::builder().with_mode(folder).with_max_temp_directory_size(u64::MAX).build()?;
-    let files = Gated(Arc::new(plain), scratch.disk_reserve().clone());
-    Ok(DiskManager::builder().with_mode(DiskManagerMode::Custom(Arc::new(files))))
+/// A merge holds one of each file.
+const PIECE_BYTES: usize = 64 << 10;
+
+pub fn in_folder_of(scratch: &Scratch) -> DiskManagerBuilder {
+    DiskManager::builder().with_mode(DiskManagerMode::Custom(Arc::new(Files(scratch.for_job()))))
 }
 
-struct Gated<T>(T, DiskReserve);
+struct Files(Scratch);
 
-impl TempFileFactory for Gated<Arc<DiskManager>> {
-    fn create_temp_file(&self, description: &str) -> Result<Arc<dyn SpillFile>> {
-        self.1.admit(0)?;
-        Ok(Arc::new(Gated(self.0.create_tmp_file(description)?, self.1.clone())))
+#[derive(Clone)]
+struct Pieces {
+    scratch: Scratch,
+    blobs: Arc<Mutex<Vec<Blob>>>,
+}
+
+struct Writer {
+    file: Pieces,
+    waiting: Vec<u8>,
+}
+
+impl TempFileFactory for Files {
+    fn create_temp_file(&self, _description: &str) -> Result<Arc<dyn SpillFile>> {
+        self.0.disk_reserve().admit(0)?;
+        Ok(Arc::new(Pieces { scratch: self.0.clone(), blobs: Arc::default() }))
     }
 }
 
-impl SpillFile for Gated<Arc<dyn SpillFile>> {
-    fn path(&self) -> Option<&Path> {
-        self.0.path()
-    }
-
+impl SpillFile for Pieces {
     fn size(&self) -> Option<u64> {
-        self.0.size()
+        Some(self.blobs.lock().iter().map(|it| it.len() as u64).sum())
     }
 
+    /// A file may still grow while it is read.
     fn read_stream(&self) -> Result<Pin<Box<dyn Stream<Item = Result<Bytes>> + Send>>> {
-        self.0.read_stream()
+        let blobs = self.blobs.clone();
+        let pieces = (0..).map_while(move |index| blobs.lock().get(index).cloned());
+        Ok(Box::pin(stream::iter(pieces.map(|blob| Ok(blob.read_all()?)))))
     }
 
     fn open_writer(&self) -> Result<Box<dyn SpillWriter>> {
-        Ok(Box::new(Gated(self.0.open_writer()?, self.1.clone())))
+        Ok(Box::new(Writer { file: self.clone(), waiting: Vec::new() }))
     }
 }
 
-impl Write for Gated<Box<dyn SpillWriter>> {
+impl Write for Writer {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.1.admit(bytes.len())?;
-        self.0.write(bytes)
+        if self.waiting.len() == PIECE_BYTES {
+            self.flush()?;
+        }
+        let count = bytes.len().min(PIECE_BYTES - self.waiting.len());
+        self.waiting.extend_from_slice(&bytes[..count]);
+        Ok(count)
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.0.flush()
+        if !self.waiting.is_empty() {
+            let blob = self.file.scratch.spill(&self.waiting)?;
+            self.file.blobs.lock().push(blob);
+            self.waiting.clear();
+        }
+        Ok(())
     }
 }
 
-impl SpillWriter for Gated<Box<dyn SpillWriter>> {
+impl SpillWriter for Writer {
     fn finish(&mut self) -> Result<()> {
-        self.0.finish()
+        Ok(self.flush()?)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use futures::TryStreamExt;
     use xorcast_model::MemoryBudget;
+    use xorcast_model::engine::EngineError;
 
     use super::*;
 
     #[test]
     fn a_spill_stops_at_the_disks_reserve() {
         let scratch = Scratch::new(MemoryBudget::new(0), std::env::temp_dir());
-        let files = Arc::new(in_folder_of(&scratch).unwrap().build().unwrap());
+        let files = Arc::new(in_folder_of(&scratch).build().unwrap());
         let file = files.create_tmp_file("a test").unwrap();
         let mut writer = file.open_writer().unwrap();
-        writer.write_all(b"rows").unwrap();
+        let mut write = |bytes| writer.write_all(bytes).and_then(|()| writer.flush());
+        write(b"rows").unwrap();
         scratch.disk_reserve().note_log_bytes(1 << 60);
-        assert_eq!(writer.write_all(b"more").unwrap_err().kind(), io::ErrorKind::StorageFull);
+        assert_eq!(write(b"more").unwrap_err().kind(), io::ErrorKind::StorageFull);
         assert_eq!(file.size(), Some(4));
         assert!(files.create_tmp_file("a test").is_err());
+    }
+
+    #[tokio::test]
+    async fn a_damaged_spill_is_the_boxs_fault() {
+        let (folder, rows) = (tempfile::tempdir().unwrap(), Vec::from_iter((0..200_000).map(|it| it as u8)));
+        let scratch = Scratch::new(MemoryBudget::new(0), folder.path().into());
+        let file = Arc::new(in_folder_of(&scratch).build().unwrap()).create_tmp_file("a test").unwrap();
+        let mut writer = file.open_writer().unwrap();
+        writer.write_all(&rows).unwrap();
+        writer.finish().unwrap();
+        let read = async || file.read_stream().unwrap().try_collect::<Vec<_>>().await;
+        assert_eq!(read().await.unwrap().concat(), rows);
+        let mut open = std::fs::read_dir("/proc/self/fd").unwrap().map(|it| it.unwrap().path());
+        let spilled = open.find(|it| it.read_link().is_ok_and(|it| it.starts_with(&folder))).unwrap();
+        std::fs::File::options().write(true).open(spilled).unwrap().write_all(&[1]).unwrap();
+        assert!(matches!(crate::error::failed(read().await.unwrap_err()), EngineError::Local(_)));
     }
 }

@@ -1,12 +1,11 @@
 //! Undoes a CSV file's gzip or zstd.
 
-use std::fs::File;
 use std::io::{self, BufRead, BufReader, Cursor, Read};
 use std::sync::{Arc, OnceLock};
 
 use flate2::bufread::GzDecoder;
 use ring::digest::{Context, SHA256};
-use xorcast_model::Digest;
+use xorcast_model::{CheckedFile, CheckedPath, Digest};
 use zstd::zstd_safe;
 
 use super::Fault;
@@ -19,7 +18,7 @@ const REFUSED_BYTES_HASHED_MAX: u64 = 1 << 30;
 const ANNOUNCEMENT: &[u8] = b"\x50\x2a\x4d\x18\x04\0\0\0";
 
 /// Also says whether it was compressed. `magic` is what has been read of the file already.
-pub fn inflate(magic: Vec<u8>, file: File) -> io::Result<(Box<dyn Read + Send>, bool)> {
+pub fn inflate(magic: Vec<u8>, file: CheckedFile) -> io::Result<(Box<dyn Read + Send>, bool)> {
     let whole = BufReader::new(Cursor::new(magic.clone()).chain(file));
     Ok(match magic.as_slice() {
         [0x1f, 0x8b, ..] => (Box::new(GzipMembers(Some(GzDecoder::new(whole)))), true),
@@ -43,7 +42,7 @@ pub fn hashing(source: Box<dyn Read + Send>, digest: Unpacked) -> Box<dyn Read +
 impl crate::Table {
     /// [`crate::Reader::unpacked`] for a file that cannot be read as rows.
     pub fn unpacked_digest(path: &std::path::Path) -> Option<Digest> {
-        let (mut file, mut magic, digest) = (File::open(path).ok()?, Vec::new(), Unpacked::default());
+        let (mut file, mut magic, digest) = (CheckedPath::from(path).open().ok()?, Vec::new(), Unpacked::default());
         file.by_ref().take(4).read_to_end(&mut magic).ok()?;
         let (content, _) = inflate(magic, file).ok().filter(|(_, is_compressed)| *is_compressed)?;
         io::copy(&mut hashing(content, digest.clone()).take(REFUSED_BYTES_HASHED_MAX), &mut io::sink()).ok()?;

@@ -1,7 +1,6 @@
 //! Proposes a table for some files. All guessing is here, where a person sees it: each type is one that reads every cell.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::hash::BuildHasher;
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -10,6 +9,7 @@ use arrow::array::{Array, AsArray, StringArray};
 use itertools::Itertools;
 use percent_encoding::percent_decode_str;
 use rustc_hash::{FxBuildHasher, FxHashMap};
+use xorcast_model::CheckedPath;
 use xorcast_model::engine::{EngineError, Result};
 
 use super::column::{Cells, Column, Quoting};
@@ -301,7 +301,7 @@ fn candidates_for(name: &str, first: &str) -> Result<Vec<Candidate>> {
 /// Named by their match keys. A CSV file's header is its first line.
 fn columns(path: &Path) -> std::result::Result<Vec<Guess>, Fault> {
     let column = |name: &str, is_typed_as_text| Guess { name: match_key(name), is_typed_as_text, ..Guess::default() };
-    let (mut file, mut magic) = (File::open(path)?, Vec::new());
+    let (mut file, mut magic) = (CheckedPath::from(path).open()?, Vec::new());
     file.by_ref().take(4).read_to_end(&mut magic)?;
     let mut columns = if magic == b"PAR1" {
         super::parquet_footer::load(&file)?

@@ -20,6 +20,7 @@ mod origin;
 mod outputs;
 mod parquet;
 mod parquet_batches;
+mod parquet_bytes;
 mod parquet_column;
 mod parquet_footer;
 mod parquet_parts;
@@ -35,26 +36,26 @@ mod titles;
 mod writes;
 
 use std::fmt::Display;
-use std::fs::File;
 use std::io::{self, Read};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
 
 use arrow::array::RecordBatch;
+use xorcast_model::checked::Mismatch;
 use xorcast_model::engine::{self, EngineError, FileNotes};
 use xorcast_model::writes::too_many_bad_rows;
-use xorcast_model::{Digest, IntakeRules};
+use xorcast_model::{CheckedPath, Digest, IntakeRules};
 
 pub use self::bad_rows::BadRows;
 use self::compression::Unpacked;
 pub use self::infer::infer;
+pub use self::parquet_bytes::ParquetBytes;
 pub use self::writes::{CsvAs, MESSAGE_END, MessageRow, garbled_lines, measurements, message_rows};
 use crate::Table;
 use crate::limits::FILE_BYTES_MAX;
 
 /// A file's rows, in its order. An error ends them, and the batches before it must then be thrown away.
 pub struct Reader {
+    path: CheckedPath,
     name: String,
     source: Option<Source>,
     /// The later columns are all NULL, since the file lacks them.
@@ -120,12 +121,12 @@ impl Source {
 impl Table {
     /// Opens CSV (plain, gzip or zstd) or Parquet, going by the content. Errors call the file `name`, and folders
     /// in that name such as `day=2027-01-05/` give the columns that the file lacks.
-    pub fn read(&self, path: &Path, name: &str) -> engine::Result<Reader> {
-        let unpacked = Unpacked::default();
+    pub fn read(&self, path: impl Into<CheckedPath>, name: &str) -> engine::Result<Reader> {
+        let (path, unpacked) = (path.into(), Unpacked::default());
         let hashed = Some(unpacked.clone());
-        let mut source = open_hashing(self, path, name, hashed).map_err(|fault| fault.in_file(name))?;
-        if let Some(spring_ends) = source.spring_ends().filter(|_| path.is_file()) {
-            let (table, path, name) = (self.clone(), path.to_owned(), name.to_owned());
+        let mut source = outcome_of(open_hashing(self, &path, name, hashed), &path, name)?;
+        if let Some(spring_ends) = source.spring_ends() {
+            let (table, path, name) = (self.clone(), path.clone(), name.to_owned());
             spring_ends.look_ahead_with(move || {
                 let mut again = open(&table, &path, &name).ok()?;
                 again.spring_ends()?.is_looking_ahead = true;
@@ -142,6 +143,7 @@ impl Table {
         let allowance = Some(self.options.intake_rules()).filter(|it| it.bad_rows_ppm > 0);
         let bad_rows = allowance.map(|_| BadRows::default());
         Ok(Reader {
+            path,
             name: name.into(),
             source: Some(source),
             width,
@@ -160,13 +162,14 @@ impl Table {
     }
 
     /// [`FileNotes::doubtful_titles`] alone. A file that cannot be read has none: reading it will say why.
-    pub fn doubtful_titles(&self, path: &Path, name: &str) -> Option<String> {
-        let Ok(Source::Csv(file)) = open(self, path, name) else { return None };
+    pub fn doubtful_titles(&self, path: impl Into<CheckedPath>, name: &str) -> Option<String> {
+        let Ok(Source::Csv(file)) = open(self, &path.into(), name) else { return None };
         file.doubtful_titles
     }
 
     /// Reads only the header, unless it is plain CSV whose last byte is no line end.
-    pub fn examine(&self, path: &Path, name: &str) -> engine::Result<FileNotes> {
+    pub fn examine(&self, path: impl Into<CheckedPath>, name: &str) -> engine::Result<FileNotes> {
+        let path = &path.into();
         let examine = || {
             let source = open(self, path, name)?;
             let has_unnamed = matches!(&source, Source::Csv(file) if file.has_unnamed_values());
@@ -195,14 +198,18 @@ impl Table {
                 may_be_output,
             })
         };
-        examine().map_err(|fault: Fault| fault.in_file(name))
+        outcome_of(examine(), path, name)
     }
 }
 
-fn ends_in_line_end(path: &Path) -> io::Result<bool> {
-    let (file, mut last) = (File::open(path)?, [0]);
-    file.read_at(&mut last, file.metadata()?.len().saturating_sub(1))?;
-    Ok(matches!(&last, b"\n" | b"\r"))
+/// A read that failed its check comes first, whatever a decoder has made of it.
+fn outcome_of<T>(outcome: Result<T, Fault>, path: &CheckedPath, name: &str) -> engine::Result<T> {
+    path.check().map_err(Fault::Disk).and(outcome).map_err(|fault| fault.in_file(name))
+}
+
+fn ends_in_line_end(path: &CheckedPath) -> io::Result<bool> {
+    let file = path.open()?;
+    Ok(matches!(&file.read_at(file.size().saturating_sub(1), 1)?[..], b"\n" | b"\r"))
 }
 
 impl Iterator for Reader {
@@ -210,6 +217,7 @@ impl Iterator for Reader {
 
     fn next(&mut self) -> Option<Self::Item> {
         let batch = self.source.as_mut()?.next_batch(self.bad_rows.as_mut());
+        let batch = outcome_of(batch, &self.path, &self.name);
         match &batch {
             Ok(Some(batch)) => self.good_rows += batch.num_rows() as u64,
             _ => self.source = None,
@@ -222,17 +230,17 @@ impl Iterator for Reader {
                 return Some(Err(EngineError::Invalid(too_many_bad_rows(&reason, bad, all))));
             }
         }
-        batch.map_err(|fault| fault.in_file(&self.name)).transpose()
+        batch.transpose()
     }
 }
 
-fn open(table: &Table, path: &Path, name: &str) -> Result<Source, Fault> {
+fn open(table: &Table, path: &CheckedPath, name: &str) -> Result<Source, Fault> {
     open_hashing(table, path, name, None)
 }
 
-fn open_hashing(table: &Table, path: &Path, name: &str, unpacked: Option<Unpacked>) -> Result<Source, Fault> {
-    let mut file = File::open(path)?;
-    check_size(file.metadata()?.len())?;
+fn open_hashing(table: &Table, path: &CheckedPath, name: &str, unpacked: Option<Unpacked>) -> Result<Source, Fault> {
+    let mut file = path.open()?;
+    check_size(file.size())?;
     let mut magic = Vec::new();
     file.by_ref().take(4).read_to_end(&mut magic)?;
     match magic.as_slice() {
@@ -286,10 +294,11 @@ impl Fault {
 impl From<io::Error> for Fault {
     fn from(error: io::Error) -> Self {
         match error.kind() {
-            io::ErrorKind::NotFound | io::ErrorKind::IsADirectory | io::ErrorKind::PermissionDenied => {
-                Self::whole(error)
-            }
-            _ if error.raw_os_error().is_some() => Self::Disk(error),
+            io::ErrorKind::NotFound
+            | io::ErrorKind::IsADirectory
+            | io::ErrorKind::PermissionDenied
+            | io::ErrorKind::NotSeekable => Self::whole(error),
+            _ if error.raw_os_error().is_some() || Mismatch::is_cause_of(&error) => Self::Disk(error),
             _ => text::undecodable(&error),
         }
     }

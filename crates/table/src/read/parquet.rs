@@ -3,10 +3,8 @@
 mod lines;
 
 use std::fmt::Display;
-use std::fs::File;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take_arrays;
@@ -16,6 +14,7 @@ use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::{LogicalType, Type};
 use parquet::file::metadata::ParquetMetaData;
+use xorcast_model::CheckedFile;
 
 use super::assemble::{self, Assembler, BadValue};
 use super::bad_rows::{BadRows, Sifted};
@@ -78,7 +77,7 @@ fn take_times_as_stored(table: &mut Table, fields: &Fields) {
 }
 
 impl ParquetFile {
-    pub fn open(table: &Table, file: File, name: &str) -> Result<Self, Fault> {
+    pub fn open(table: &Table, file: CheckedFile, name: &str) -> Result<Self, Fault> {
         let found = parquet_footer::load(&file)?;
         let (metadata, fields) = (found.metadata(), found.schema().fields());
         check_is_one_file(&file, metadata)?;
@@ -105,7 +104,7 @@ impl ParquetFile {
         let roots = origins.iter().flat_map(Origin::positions).sorted().dedup().collect_vec();
         let columns = roots.iter().map(|&root| (root, storage(&found, root))).collect_vec();
         let int96_roots = columns.iter().filter(|it| it.1 == Storage::Int96).map(|it| it.0).collect_vec();
-        let (file, milliseconds) = (Arc::new(file), DataType::Timestamp(TimeUnit::Millisecond, None));
+        let milliseconds = DataType::Timestamp(TimeUnit::Millisecond, None);
         let in_milliseconds = |root| int96_roots.contains(&root).then(|| milliseconds.clone());
         let int96_batches = (!int96_roots.is_empty())
             .then(|| Batches::new(&file, &found, &int96_roots, in_milliseconds))
@@ -294,7 +293,7 @@ mod tests {
     #[test]
     fn a_read_that_the_disk_fails_is_not_blamed_on_the_file() {
         // Its first page is never mapped, so a read gives EIO.
-        let failing = File::open("/proc/self/mem").unwrap();
+        let failing = std::fs::File::open("/proc/self/mem").unwrap();
         let outcome = guarded("a page", || parquet::file::reader::ChunkReader::get_bytes(&failing, 0, 8));
         assert!(matches!(outcome, Err(Fault::Disk(_))));
     }

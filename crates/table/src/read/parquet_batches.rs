@@ -1,6 +1,5 @@
 //! Reads a Parquet file's columns in bounded memory, however wide it is and however well its text was packed.
 
-use std::fs::File;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, GenericByteViewArray};
@@ -11,6 +10,7 @@ use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
 };
+use xorcast_model::CheckedFile;
 
 use super::Fault;
 use super::parquet::guarded;
@@ -25,7 +25,7 @@ const OPEN_BYTES_MAX: u64 = 96 << 20;
 const SLAB_BYTES: u64 = 32 << 20;
 
 pub struct Batches {
-    file: Arc<File>,
+    file: CheckedFile,
     found: ArrowReaderMetadata,
     /// The file's columns, in sets that can be open at once.
     turns: Vec<Vec<usize>>,
@@ -42,7 +42,7 @@ pub struct Batches {
 impl Batches {
     /// Gives the columns `roots`, which rise, as the types that `retype` gives them.
     pub fn new(
-        file: &Arc<File>,
+        file: &CheckedFile,
         found: &ArrowReaderMetadata,
         roots: &[usize],
         retype: impl Fn(usize) -> Option<DataType>,

@@ -1,11 +1,9 @@
 //! Measures a Parquet footer before the library decodes it. That walks the schema recursively, and a stack overflow
 //! cannot be caught. It also makes hundreds of bytes of a few.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
-
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::file::metadata::ParquetMetaDataReader;
+use xorcast_model::CheckedFile;
 
 use super::Fault;
 use super::parquet::guarded;
@@ -31,15 +29,15 @@ const LIST: u8 = 9;
 const STRUCT: u8 = 12;
 
 /// Without the writer's Arrow schema, so that each Parquet type has one Arrow type.
-pub fn load(file: &File) -> Result<ArrowReaderMetadata, Fault> {
-    let (damaged, mut tail) = (|| Fault::damaged("its footer cannot be read"), [0; 8]);
-    let end = file.metadata()?.len().checked_sub(tail.len() as u64).ok_or_else(damaged)?;
-    file.read_exact_at(&mut tail, end)?;
+pub fn load(file: &CheckedFile) -> Result<ArrowReaderMetadata, Fault> {
+    const TAIL_BYTES: usize = 8;
+    let damaged = || Fault::damaged("its footer cannot be read");
+    let end = file.size().checked_sub(TAIL_BYTES as u64).ok_or_else(damaged)?;
+    let tail = file.read_at(end, TAIL_BYTES)?;
     let Some((length, b"PAR1")) = tail.split_first_chunk() else { return Err(damaged()) };
     let length = u64::from(u32::from_le_bytes(*length));
     let start = end.checked_sub(length).ok_or_else(damaged)?;
-    let mut footer = vec![0; if 2 * length > PARQUET_FOOTER_BYTES_MAX { 0 } else { length as usize }];
-    file.read_exact_at(&mut footer, start)?;
+    let footer = file.read_at(start, if 2 * length > PARQUET_FOOTER_BYTES_MAX { 0 } else { length as usize })?;
     let mut walk = Walk { rest: &footer, bytes: 2 * length, ..Walk::default() };
     let is_sound = walk.value(STRUCT).is_some();
     if walk.groups.len() > PARQUET_DEPTH_MAX {
@@ -54,7 +52,7 @@ pub fn load(file: &File) -> Result<ArrowReaderMetadata, Fault> {
         // With the schema that was measured, the library skips any other in the footer.
         let options = ArrowReaderOptions::new().with_parquet_schema(ParquetMetaDataReader::decode_schema(&footer)?);
         drop(footer);
-        ArrowReaderMetadata::load(file, options.with_skip_arrow_metadata(true))
+        ArrowReaderMetadata::load(&super::ParquetBytes(file.clone()), options.with_skip_arrow_metadata(true))
     })
 }
 

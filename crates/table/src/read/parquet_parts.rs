@@ -1,10 +1,9 @@
 //! Refuses Parquet files that were joined end to end. The last footer's offsets would point into the first.
 
-use std::fs::File;
-use std::io;
-use std::os::unix::fs::FileExt;
+use std::io::{self, Read};
 
 use parquet::file::metadata::ParquetMetaData;
+use xorcast_model::CheckedFile;
 
 use super::Fault;
 
@@ -15,13 +14,13 @@ const TAIL_BYTES: u64 = 8;
 const SEAM_BYTES: usize = 13;
 const PIECE_BYTES: u64 = 1 << 20;
 
-pub fn check_is_one_file(file: &File, metadata: &ParquetMetaData) -> Result<(), Fault> {
-    let (tail, mut footer_bytes) = (file.metadata()?.len().saturating_sub(TAIL_BYTES), [0; 4]);
-    file.read_exact_at(&mut footer_bytes, tail)?;
+pub fn check_is_one_file(file: &CheckedFile, metadata: &ParquetMetaData) -> Result<(), Fault> {
+    let (tail, mut footer_bytes) = (file.size().saturating_sub(TAIL_BYTES), [0; 4]);
+    file.reading_from(tail).read_exact(&mut footer_bytes)?;
     let footer = tail.saturating_sub(u32::from_le_bytes(footer_bytes).into());
     // All that stands before the last file is among these bytes. So is what some writers leave out of their footers.
     let unexplained = footer.saturating_sub(end_of_contents(metadata));
-    if unexplained > 0 && (read(file, unexplained, MAGIC.len() as u64)? == MAGIC || has_seam(file, unexplained)?) {
+    if unexplained > 0 && (file.read_at(unexplained, MAGIC.len())? == MAGIC || has_seam(file, unexplained)?) {
         return Err(Fault::whole("it is several Parquet files joined together; send them as separate files"));
     }
     Ok(())
@@ -41,18 +40,13 @@ fn end_of_contents(metadata: &ParquetMetaData) -> u64 {
     ends.fold(MAGIC.len() as u64, u64::max)
 }
 
-fn has_seam(file: &File, before: u64) -> io::Result<bool> {
+fn has_seam(file: &CheckedFile, before: u64) -> io::Result<bool> {
     for start in (0..before).step_by(PIECE_BYTES as usize) {
-        let piece = read(file, start, PIECE_BYTES.min(before - start) + SEAM_BYTES as u64)?;
+        let piece = file.read_at(start, PIECE_BYTES.min(before - start) as usize + SEAM_BYTES)?;
         // A footer ends in a zero, and is shorter than 16 MiB.
         if piece.windows(SEAM_BYTES).any(|it| matches!(it, [0, _, _, _, 0, marks @ ..] if marks == b"PAR1PAR1")) {
             return Ok(true);
         }
     }
     Ok(false)
-}
-
-fn read(file: &File, start: u64, bytes_max: u64) -> io::Result<Vec<u8>> {
-    let mut bytes = vec![0; bytes_max.min(file.metadata()?.len().saturating_sub(start)) as usize];
-    file.read_exact_at(&mut bytes, start).map(|()| bytes)
 }

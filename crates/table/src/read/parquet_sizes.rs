@@ -1,8 +1,5 @@
 //! Finds out how much memory a Parquet column takes to read. Its footer does not tell, so its pages are looked at.
 
-use std::fs::File;
-use std::io::BufReader;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -18,7 +15,9 @@ use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::serialized_reader::SerializedPageReader;
+use xorcast_model::CheckedFile;
 
+use super::ParquetBytes;
 use crate::limits::PARQUET_PAGE_BYTES_MAX;
 
 pub const LARGE_PAGE: &str = "a page is over the limit";
@@ -42,7 +41,7 @@ pub struct Size {
 }
 
 impl Size {
-    pub fn of(file: &Arc<File>, found: &ArrowReaderMetadata, root: usize) -> Result<Self> {
+    pub fn of(file: &CheckedFile, found: &ArrowReaderMetadata, root: usize) -> Result<Self> {
         let leaves = found.parquet_schema();
         let leaf = (0..leaves.num_columns()).find(|&leaf| leaves.get_column_root_idx(leaf) == root);
         let row_bytes = match found.schema().field(root).data_type() {
@@ -124,31 +123,30 @@ impl Size {
 
 /// The library inflates a page of any size. It asks for a reader at the start of each, so the size is checked there.
 pub struct CheckedPages {
-    file: Arc<File>,
+    file: ParquetBytes,
     last_page_bytes: AtomicU64,
 }
 
 impl CheckedPages {
-    pub fn new(file: &Arc<File>) -> Self {
-        Self { file: file.clone(), last_page_bytes: AtomicU64::new(0) }
+    pub fn new(file: &CheckedFile) -> Self {
+        Self { file: ParquetBytes(file.clone()), last_page_bytes: AtomicU64::new(0) }
     }
 }
 
 impl Length for CheckedPages {
     fn len(&self) -> u64 {
-        Length::len(&*self.file)
+        self.file.len()
     }
 }
 
 impl ChunkReader for CheckedPages {
-    type T = BufReader<File>;
+    type T = CheckedFile;
 
     fn get_read(&self, start: u64) -> Result<Self::T> {
         const NEXT_INTEGER: u8 = 0x15;
-        let mut header = [0; 8];
-        self.file.read_at(&mut header, start)?;
+        let header = self.file.0.read_at(start, 8)?;
         // In Thrift's compact form: the page's type, and then twice its inflated size, seven bits to a byte.
-        if let [NEXT_INTEGER, _, NEXT_INTEGER, size @ ..] = header {
+        if let [NEXT_INTEGER, _, NEXT_INTEGER, size @ ..] = &header[..] {
             let groups = size.iter().take_while_inclusive(|&&byte| byte >= 0x80).zip((0..).step_by(7));
             let bytes = groups.map(|(&byte, shift)| u64::from(byte & 0x7f) << shift).sum::<u64>() / 2;
             self.last_page_bytes.store(bytes, Ordering::Relaxed);

@@ -1,10 +1,10 @@
 //! From a CSV file's bytes to UTF-8. The encoding is what its byte-order mark or the table says, and is never guessed.
 
-use std::fs::File;
 use std::io::{self, Cursor, Read};
 
 use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE};
 use encoding_rs_io::DecodeReaderBytesBuilder;
+use xorcast_model::CheckedFile;
 
 use super::blocks::MARK;
 use super::{Fault, compression};
@@ -23,7 +23,7 @@ pub struct Decoded {
 /// `magic` is what has been read of the file already. A byte-order mark goes before the `declared` encoding.
 pub fn decode(
     magic: Vec<u8>,
-    file: File,
+    file: CheckedFile,
     declared: Option<&'static Encoding>,
     unpacked: Option<compression::Unpacked>,
 ) -> Result<Decoded, Fault> {

@@ -11,7 +11,6 @@ mod refused_times;
 mod whole_csv;
 
 use std::hash::BuildHasher;
-use std::io::Write as _;
 use std::time::Instant;
 
 use arrow::array::{Array, AsArray, BooleanArray, RecordBatch, new_null_array};
@@ -320,9 +319,9 @@ fn read_messages<'a>(table: &'a Table, write: &'a Write, all: json::Json) -> Res
 }
 
 fn read_file(mut intake: Intake) -> Result<Intake> {
-    let mut file = tempfile::NamedTempFile::new_in(&intake.write.folder)?;
-    file.write_all(&intake.write.body)?;
-    let mut reader = intake.table.read(file.path(), BODY)?.setting_bad_rows_aside();
+    let mut file = xorcast_model::CheckedWriter::new_in(&intake.write.folder, Default::default())?;
+    file.write(&intake.write.body)?;
+    let mut reader = intake.table.read(file.finish()?, BODY)?.setting_bad_rows_aside();
     if matches!(&reader.source, Some(super::Source::Parquet(file)) if file.batches.pages_bytes > WRITE_PAGES_BYTES_MAX)
     {
         let limit = WRITE_PAGES_BYTES_MAX >> 20;

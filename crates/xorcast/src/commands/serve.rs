@@ -150,7 +150,7 @@ async fn run_node(args: NodeArgs) -> Result<()> {
     let tokens = Tokens::new(&config.api.tokens);
     let router = xorcast_node::http::router(node.clone(), tokens.clone(), &data_dir)?;
     let listener = tokio::net::TcpListener::from_std(listener)?;
-    let postgres = xorcast_postgres::Server::new(node.clone(), tokens.clone(), data_dir.join(SCRATCH_FOLDER));
+    let postgres = xorcast_postgres::Server::new(node.clone(), tokens.clone());
     let serve_postgres = |tls| match postgres_listener(args.postgres_on_stdout, config.postgres_address(&name)) {
         Ok(listener) => _ = tokio::spawn(vital::task(postgres.serve(listener, tls))),
         // Another program may have that port. Readings and forecasts must not stop for it.

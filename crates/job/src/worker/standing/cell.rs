@@ -190,8 +190,16 @@ async fn layers_of(
     };
     let (mut new, found) = (Vec::new(), standing.layerings.borrow().take_known(own, &mut entries));
     for (layer, moved) in found {
-        new.extend(moved.as_ref().map(|entries| worker.make_layer(standing, entries)).transpose()?);
-        layers.push(layer);
+        let Some(entries) = moved else {
+            layers.push(layer);
+            continue;
+        };
+        // Its objects may now lie in several cells. It keeps its name only if they do not.
+        for entries in cut(entries) {
+            let layer = worker.make_layer(standing, &entries)?;
+            new.push(layer.clone());
+            layers.push(layer);
+        }
     }
     done.reused_bytes = layers.iter().map(|it| it.bytes).sum();
     if entries.len() > FRESH_OBJECTS_PER_MEMBER * worker.neighbours()?.len() {

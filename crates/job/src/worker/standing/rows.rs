@@ -245,7 +245,10 @@ pub async fn take_from_wave(
 ) -> Option<()> {
     let _working = stage.working.read().await;
     let (standing, segment) = (worker.standings.get(stage.charter()?).ok()?, worker.segment().ok()?);
-    let name = stage.input(order.cell, None).await.ok()?.contents();
+    // The rows are gathered from all cells, so they are named by all.
+    let cells = (0..).zip(&stage.spec.cells).filter(|(cell, it)| *cell == order.cell || it.input_bytes > 0);
+    let inputs = try_join_all(Vec::from_iter(cells.map(|(cell, _)| stage.input(cell, None)))).await.ok()?;
+    let name = inputs.iter().map(|it| it.contents()).sum();
     standing.learn(|known| known.note_wave(name));
     let task = order.tasks.iter().find(|task| task.member == member)?;
     let crew = standing.charter.crews.iter().position(|crew| crew.segment == segment)?;

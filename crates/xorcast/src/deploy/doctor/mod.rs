@@ -269,6 +269,7 @@ impl Survey {
         let full = self.those(is_full, "less than 1 GiB or 5% is free. Make room, or shorten retention");
         full.into_iter()
             .chain(self.those(|it| it.disk_is_failing, "writes fail. See `dmesg`, and replace the disk"))
+            .chain(self.those(|it| it.damaged_files > 0, "reads have given wrong bytes. Replace the disk"))
             .collect()
     }
 
@@ -328,7 +329,7 @@ mod tests {
     fn each_ailment_is_named_once_under_its_own_check() {
         assert!(healthy().findings().iter().all(|(_, findings)| findings.is_empty()));
         type Ailment = (&'static str, &'static str, fn(&mut Answer));
-        let ailments: [Ailment; 17] = [
+        let ailments: [Ailment; 18] = [
             ("copies", "b: its s needs more", |it| it.diagnosis.lacks_boxes_for_its_s = true),
             ("spools", "b: folder \"t\": no", |it| it.diagnosis.spool_errors = [("t".into(), "no".into())].into()),
             ("reachability", "b: cannot hear most", |it| it.diagnosis.down = vec!["a".into(), "c".into()]),
@@ -345,6 +346,7 @@ mod tests {
             ("clocks", "b: -60 s", |it| it.ahead_ms = (-60_010, -60_000)),
             ("disks", "b: less than", |it| it.diagnosis.disk_free_bytes = 1 << 29),
             ("disks", "b: writes fail", |it| it.diagnosis.disk_is_failing = true),
+            ("disks", "b: reads have given wrong", |it| it.diagnosis.damaged_files = 1),
             ("leader", "b: no leader in reach", |it| it.diagnosis.leader = None),
             ("leader", "b: a voter that has yet", |it| it.diagnosis.is_catching_up = true),
             ("versions", "b: 2, where most have 1", |it| it.diagnosis.version = "2".into()),
