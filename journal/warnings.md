@@ -66,6 +66,8 @@ The leader finds a segment poor after many short cuts. That segment then coordin
 
 ## What is left
 
-A leader could end every warning at a receiver whose alert it does not know. But two grids that share a receiver by mistake would then clear each other's, so such a warning needs `warning dismiss`.
+Since 0.9.0, [boards are kept and handed in](kept-boards.md), and [receivers are read in parts](read-back.md).
+
+A leader could end every warning at a receiver whose alert it does not know. But two grids that share a receiver by mistake would then clear each other's, so one that no box hands in needs `warning dismiss`.
 
 An Alertmanager that restarts during the cut forgets all, gets the grid's warning again, and the island clears it again.

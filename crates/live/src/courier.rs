@@ -2,13 +2,14 @@
 //! sends it once, however large the grid.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use minicbor::{Decode, Encode};
 use tokio::time::{sleep, timeout};
-use xorcast_catalog::RECEIVERS;
+use xorcast_catalog::{RECEIVERS, was_recovered_between};
 use xorcast_model::{Digest, NodeId, cbor};
 use xorcast_net::{Class, Service};
 
@@ -106,6 +107,23 @@ impl Live {
             }
         };
         _ = timeout(BRIEFING_WAIT_MAX, wait).await;
+    }
+
+    /// Gives the last briefing of a history that a forced recovery has ended, when the next one's takes its place.
+    pub async fn until_history_is_lost(&self) -> Arc<Briefing> {
+        let mut news = self.briefing.subscribe();
+        loop {
+            let before = news.borrow_and_update().clone();
+            _ = news.changed().await;
+            if was_recovered_between(before.sealed.stamp.edition.0, self.stamp().edition.0) {
+                return before.briefing;
+            }
+        }
+    }
+
+    /// Those of this box's island, if it is on one.
+    pub fn boxes_in_reach(&self) -> Vec<NodeId> {
+        self.link.grid().nodes().filter(|&it| self.is_in_reach(it)).collect()
     }
 
     async fn follow(&self) {

@@ -76,6 +76,7 @@ impl Node {
         let (lead, mut is_last) = (self.leading().await?, false);
         if let RestoreStep::Finish { settings, by, .. } = &mut step {
             *settings = [Of::Program, Of::ZoneRules].map(Of::setting).into();
+            settings.insert(xorcast_catalog::WARNINGS.into());
             (*by, is_last) = (self.stamp(who), true);
         }
         // The program of 0.7.0 sends these here, until the upgrade is finalized.

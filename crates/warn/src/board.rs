@@ -6,16 +6,18 @@ use minicbor::{Decode, Encode};
 use xorcast_model::{SegmentId, Window, cbor};
 
 use crate::sentry::Verdict;
-use crate::{Figures, Sentry, Version};
+use crate::{Figures, Place, Sentry, Terms, Version};
 
 /// It is one entry of the log, which takes 256 KiB.
 const SEALED_BYTES_MAX: usize = 224 << 10;
 /// Of all firing keys, each with [`LEVEL_BYTES`]. So many fit once all else is shed.
-const KEYS_BYTES_MAX: usize = 192 << 10;
+pub(crate) const KEYS_BYTES_MAX: usize = 192 << 10;
 const LEVEL_BYTES: usize = 8;
-const TOLD_LIVES_MAX: usize = 16;
+pub(crate) const TOLD_LIVES_MAX: usize = 16;
 /// A receiver that was away for longer is told that a key is clear only once a result shows it again.
 const CLEARED_LAST_S: i64 = 7 * 86_400;
+/// A key that has gone may stay in a forecast for as long as that looks back.
+const DISMISSED_LAST_S: i64 = 400 * 86_400;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct Topic {
@@ -73,14 +75,32 @@ pub struct Board {
     pub levels: BTreeMap<Topic, Level>,
 }
 
+impl Terms {
+    /// The oldest window whose result is not yet stale.
+    pub fn first_fresh(&self, now_unix_ms: i64) -> Window {
+        Window::containing((now_unix_ms - self.stale_after_ms - 1).div_euclid(1000), self.window_s)
+    }
+}
+
+impl Topic {
+    /// What its warning takes of [`KEYS_BYTES_MAX`].
+    pub(crate) fn bytes(&self) -> usize {
+        if let Subject::Key(key) = &self.subject { key.len() + LEVEL_BYTES } else { 0 }
+    }
+}
+
 impl Level {
-    fn version(&self) -> Option<Version> {
+    pub(crate) fn version(&self) -> Option<Version> {
         self.warning.as_ref().map(|it| it.version).max(self.cleared)
     }
 
-    fn raise(&mut self, version: Version, figures: &Figures, is_grounded: bool) {
-        if Some(version) > self.version() {
-            let new = Warning { since: version, version, figures: Figures::new(), grounded: None, told: Vec::new() };
+    /// After a dismissal, only a result with readings of the key raises it again.
+    fn raise(&mut self, since: Version, version: Version, figures: &Figures, is_grounded: bool) {
+        let is_dismissal = |it: Version| it.is_operators() && it.defined_unix_ms == version.defined_unix_ms;
+        let is_dismissed = self.warning.is_none() && self.cleared.is_some_and(is_dismissal);
+        if Some(version) > self.version() && (is_grounded || !is_dismissed) {
+            let since = if Some(since) > self.cleared { since } else { version };
+            let new = Warning { since, version, figures: Figures::new(), grounded: None, told: Vec::new() };
             self.warning = Some(Warning { version, figures: figures.clone(), ..self.warning.take().unwrap_or(new) });
         }
         if let Some(warning) = self.warning.as_mut().filter(|it| is_grounded && it.version == version) {
@@ -100,13 +120,20 @@ impl Board {
         self.levels.iter().filter_map(|(topic, level)| Some((topic, level.warning.as_ref()?)))
     }
 
+    pub fn warning(&self, topic: &Topic) -> Option<&Warning> {
+        self.levels.get(topic)?.warning.as_ref()
+    }
+
     /// Takes in what these, which are all the alerts that there are, have found. To do so again changes nothing.
-    pub fn follow(&mut self, sentries: &BTreeMap<String, Sentry>, island: Option<SegmentId>, now_unix_ms: i64) {
+    pub fn follow(&mut self, sentries: &BTreeMap<String, Sentry>, place: &Place, now_unix_ms: i64) {
         let mut bytes = 0;
         for (Topic { alert, subject }, level) in &mut self.levels {
             let Some(Warning { version, .. }) = level.warning else { continue };
-            let sentry = sentries.get(alert).filter(|it| it.terms.defined_unix_ms == version.defined_unix_ms);
+            let defined_unix_ms = sentries.get(alert).map(|it| it.terms.defined_unix_ms);
+            let sentry = sentries.get(alert).filter(|_| defined_unix_ms == Some(version.defined_unix_ms));
             match (sentry, subject) {
+                // Another island may have heard the log later.
+                (None, _) if place.island.is_some() && defined_unix_ms < Some(version.defined_unix_ms) => {}
                 // An operator has removed the alert, or given it another key.
                 (None, _) => {
                     level.clear(Version::after(version.defined_unix_ms, Window::containing(now_unix_ms / 1000, 1)))
@@ -115,7 +142,10 @@ impl Board {
                     Verdict::Clear(version) => level.clear(version),
                     _ => bytes += key.len() + LEVEL_BYTES,
                 },
-                (Some(_), Subject::Stale(_)) => {}
+                (Some(sentry), Subject::Stale(island)) => {
+                    let is_others = *island != place.island && place.answers_for(*island);
+                    sentry.fresh(now_unix_ms).filter(|_| is_others).into_iter().for_each(|fresh| level.clear(fresh));
+                }
             }
         }
         for (alert, sentry) in sentries {
@@ -131,19 +161,21 @@ impl Board {
                         continue;
                     }
                 }
-                self.levels.entry(topic).or_default().raise(version, figures, sentry.is_grounded(key));
+                self.levels.entry(topic).or_default().raise(version, version, figures, sentry.is_grounded(key));
             }
-            let stale = topic(Subject::Stale(island));
+            let stale = topic(Subject::Stale(place.island));
             let says = |reason: String| Figures::from([("reason".into(), reason)]);
             match (sentry.overdue(now_unix_ms), sentry.version().filter(|_| is_full)) {
                 (Some(window), _) => {
                     let reason = sentry.trouble().cloned().unwrap_or(format!("window {window} has no result"));
-                    let version = Version::before(sentry.terms.defined_unix_ms, window);
-                    self.levels.entry(stale).or_default().raise(version, &says(reason), true);
+                    // It moves on with the time, so that it overtakes whatever all-clear an earlier box has given.
+                    let [since, version] = [window, window.max(sentry.terms.first_fresh(now_unix_ms))]
+                        .map(|it| Version::before(sentry.terms.defined_unix_ms, it));
+                    self.levels.entry(stale).or_default().raise(since, version, &says(reason), true);
                 }
                 (None, Some(version)) => {
                     let reason = "too many keys are firing, so some have no warning".into();
-                    self.levels.entry(stale).or_default().raise(version, &says(reason), true);
+                    self.levels.entry(stale).or_default().raise(version, version, &says(reason), true);
                 }
                 (None, None) => {
                     let level = self.levels.get_mut(&stale).filter(|it| it.warning.is_some());
@@ -151,8 +183,15 @@ impl Board {
                 }
             }
         }
-        let is_recent = |it: Version| it.window.start_unix_s > now_unix_ms / 1000 - CLEARED_LAST_S;
-        self.levels.retain(|_, level| level.warning.is_some() || level.cleared.is_some_and(is_recent));
+        self.levels.retain(|topic, level| {
+            let is_recent = |it: Version| {
+                let is_present =
+                    sentries.get(&topic.alert).is_some_and(|own| own.terms.defined_unix_ms == it.defined_unix_ms);
+                let last_s = if it.is_operators() && is_present { DISMISSED_LAST_S } else { CLEARED_LAST_S };
+                it.window.start_unix_s > now_unix_ms / 1000 - last_s
+            };
+            level.warning.is_some() || level.cleared.is_some_and(is_recent)
+        });
     }
 
     pub fn note(&mut self, Told { life, warnings }: &Told) {
@@ -172,13 +211,14 @@ impl Board {
         *level = Level { warning: None, cleared: own.max(Some(version)) };
     }
 
-    /// For the log. If it is too long it sheds the figures, and then what has been cleared.
+    /// For the log. If it is too long it sheds the figures, then what results have cleared, and then what operators have.
     pub fn seal(&mut self) -> Vec<u8> {
-        let sheddings: [fn(&mut Self); 2] = [
+        let sheddings: [fn(&mut Self); 3] = [
             |board| {
                 let keys = board.levels.iter_mut().filter(|it| matches!(it.0.subject, Subject::Key(_)));
                 keys.flat_map(|it| &mut it.1.warning).for_each(|it| it.figures.clear());
             },
+            |board| board.levels.retain(|_, it| it.warning.is_some() || it.cleared.is_some_and(Version::is_operators)),
             |board| board.levels.retain(|_, level| level.warning.is_some()),
         ];
         let mut sealed = cbor::encode_compressed(self);

@@ -12,16 +12,21 @@
 //! | `roster` | The series that such a table owes |
 //! | `sentry` | An alert's newest finding, and whether that is stale |
 //! | `board` | What is firing. The log keeps it, so that a warning outlasts results that know nothing of its key |
-//! | `view` | What a receiver must be told, given what it holds |
+//! | `merge` | How an island's board, or a lost history's, becomes one with another |
+//! | `view`, `recollection` | What a receiver must be told, given what it holds |
+//! | `sender` | Which part of a receiver is read next, and whether it has kept what it was told |
 //! | `receiver`, `send` | Alertmanager and MQTT. Nothing else here has a socket or a clock |
 
 mod board;
 mod census;
 mod finding;
 mod ledger;
+mod merge;
 mod receiver;
+mod recollection;
 mod roster;
 mod send;
+mod sender;
 mod sentry;
 mod version;
 mod view;
@@ -30,9 +35,10 @@ pub use board::{Board, Level, Subject, Told, Topic, Warning};
 pub use census::{Calendar, Census};
 pub use finding::{Figures, Finding, Shares, Sight, Witness, keys_in};
 pub use ledger::{Ledger, Look};
-pub use receiver::{Receiver, Receivers};
+pub use receiver::{Former, Receiver, Receivers};
 pub use roster::{Roster, RosterName, Rosters};
-pub use send::{Held, Sender, connect, visit};
+pub use send::{Plan, READ_TIME_MAX, VISIT_TIME_MAX, connect, visit};
+pub use sender::{Advice, Held, Scope, Sender, TOPICS_PER_VISIT};
 pub use sentry::{Sentry, Terms};
 pub use version::Version;
-pub use view::{Notice, Place, Recollection, View};
+pub use view::{Notice, Place, View};

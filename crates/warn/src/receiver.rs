@@ -29,6 +29,17 @@ pub struct Receiver {
     pub labels: BTreeMap<String, String>,
 }
 
+/// One that was changed or removed, and has yet to be told so.
+#[derive(Clone, PartialEq, Eq, Encode, Decode)]
+pub struct Former {
+    #[n(0)]
+    pub name: String,
+    #[n(1)]
+    pub receiver: Receiver,
+    #[n(2)]
+    pub since_unix_ms: i64,
+}
+
 impl Receiver {
     pub fn check(&self) -> Result<(), String> {
         let url = self.parsed()?;
@@ -62,6 +73,16 @@ impl Receiver {
         } else {
             return Ok(());
         })
+    }
+
+    /// Whether both have the same warnings, in the same place.
+    pub fn is_twin_of(&self, other: &Self) -> bool {
+        self.address() == other.address() && self.labels == other.labels
+    }
+
+    /// Whether both are Alertmanagers with the same labels. They may then be one, under two addresses.
+    pub fn is_routed_as(&self, other: &Self) -> bool {
+        self.labels == other.labels && [self, other].iter().all(|it| it.address().starts_with("http"))
     }
 
     /// Without the user and the password.

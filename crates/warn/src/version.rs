@@ -33,14 +33,18 @@ impl Version {
         Self { revision: u32::MAX, ..Self::before(defined_unix_ms, window) }
     }
 
+    /// Whether it is an operator's word, and no result's.
+    pub(crate) fn is_operators(self) -> bool {
+        self.revision == u32::MAX
+    }
+
     pub fn is_live(self) -> bool {
         self.gathered_unix_ms != 0
     }
 
-    /// For people. It ends as its job's ID does.
+    /// For people. It ends as its job's ID does, so an island and the grid give a window's first result one name.
     pub fn name(self) -> String {
         match self.revision {
-            _ if self.is_live() => format!("{}.live", self.window),
             0 | 1 | u32::MAX => self.window.to_string(),
             revision => format!("{}.{revision}", self.window),
         }

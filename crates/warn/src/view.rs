@@ -4,10 +4,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
-use xorcast_model::{Digest, Moment, SegmentId};
+use xorcast_model::{SegmentId, Window};
 
 use crate::sentry::Verdict;
-use crate::{Board, Figures, Sentry, Subject, Told, Topic, Version, Warning};
+use crate::{Board, Figures, Level, Sentry, Subject, Topic, Version, Warning};
+
+/// An alert is in the log within so long of the time that it bears.
+const DEFINING_MS_MAX: i64 = 10_000;
+const SKEW_S_MAX: i64 = 60;
 
 /// All that one box knows of warnings.
 #[derive(Clone, Debug, PartialEq)]
@@ -18,12 +22,15 @@ pub struct View {
     pub unix_ms: i64,
 }
 
-#[derive(Clone, Debug, PartialEq)]
-pub enum Place {
-    /// The box leads, and gets no readings from these segments.
-    Leader(BTreeSet<SegmentId>),
-    /// It is the first of an island, and on this segment.
-    Island(SegmentId),
+/// Where the box that judges stands.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Place {
+    /// Its segment, if it is the first box of an island. Otherwise it leads.
+    pub island: Option<SegmentId>,
+    /// It gets no readings from these.
+    pub away: BTreeSet<SegmentId>,
+    /// An island knows the alerts as they were then.
+    pub log_heard_unix_ms: i64,
 }
 
 /// A word to a receiver, or one that it holds.
@@ -46,8 +53,32 @@ pub struct Notice {
 }
 
 impl Notice {
-    fn ended(&self, version: Version) -> Self {
+    pub(crate) fn ended(&self, version: Version) -> Self {
         Self { is_firing: false, version, unknown: None, ..self.clone() }
+    }
+}
+
+impl Place {
+    /// Whether a fresh result here shows that the grid, or the island of that segment, is no longer stale.
+    pub(crate) fn answers_for(&self, island: Option<SegmentId>) -> bool {
+        island == self.island || island.is_some_and(|it| !self.away.contains(&it))
+    }
+
+    /// How a version that another box has given counts here. Both of these would else overrule every result to come:
+    /// a life of the alert that a restore or a forced recovery has lost, and staleness by a clock that was ahead.
+    pub(crate) fn reckon(&self, mut version: Version, subject: &Subject, sentry: &Sentry, now_unix_ms: i64) -> Version {
+        // The log would know any other later life.
+        if self.island.is_none() || version.defined_unix_ms < self.log_heard_unix_ms - DEFINING_MS_MAX {
+            version.defined_unix_ms = version.defined_unix_ms.min(sentry.terms.defined_unix_ms);
+        }
+        if let Subject::Stale(_) = subject {
+            let known = sentry.overdue(now_unix_ms).max(sentry.version().map(|it| it.window));
+            let present_unix_s = known.map_or(0, |it| it.start_unix_s).max(now_unix_ms / 1000);
+            if version.window.start_unix_s > present_unix_s + SKEW_S_MAX {
+                version = Version::before(version.defined_unix_ms, Window { start_unix_s: 0 });
+            }
+        }
+        version
     }
 }
 
@@ -58,118 +89,84 @@ impl View {
         if let Verdict::Unknown(reason) = sentry.verdict(key, self.unix_ms) { Some(reason) } else { None }
     }
 
+    pub(crate) fn is_pending(&self, topic: &Topic) -> bool {
+        self.sentries.get(&topic.alert).is_none_or(Sentry::is_pending)
+    }
+
     /// For a receiver that holds these. In this order.
-    pub fn notices(&self, held: &[Notice]) -> Vec<Notice> {
+    pub(crate) fn notices(&self, held: &[Notice]) -> Vec<Notice> {
         let mut by_topic = BTreeMap::<_, Vec<_>>::from_iter(self.board.warnings().map(|it| (it.0, Vec::new())));
         held.iter().for_each(|it| by_topic.entry(&it.topic).or_default().push(it));
         let mut notices = Vec::new();
         for (topic, held) in by_topic {
-            let (cleared, warning) = (self.cleared(topic), self.own_warning(topic));
+            let cleared = self.cleared(topic);
             let (ended, firing): (Vec<&Notice>, Vec<_>) =
                 held.iter().filter(|it| it.is_firing).partition(|it| Some(it.version) < cleared);
             notices.extend(ended.iter().filter_map(|it| Some(it.ended(cleared?))));
-            let Some(Warning { since, version, figures, grounded, .. }) = warning else { continue };
-            let is_pending = self.sentries.get(&topic.alert).is_none_or(Sentry::is_pending);
-            let notice = |since, unknown| Notice {
+            let Some(Warning { since, version, figures, grounded, .. }) = self.board.warning(topic) else { continue };
+            // An island may have the warning from the log. Its reason would then take turns with the leader's.
+            let has_reason = !self.is_pending(topic) && (self.place.island.is_none() || version.is_live());
+            let unknown = self.doubt(topic).filter(|_| !self.is_pending(topic));
+            let notice = |since| Notice {
                 topic: topic.clone(),
                 is_firing: true,
                 since,
                 version: *version,
                 figures: figures.clone(),
-                unknown,
+                unknown: unknown.clone(),
             };
-            let unknown = self.doubt(topic).filter(|_| !is_pending);
-            let is_news = |it: &&&Notice| {
-                it.version < *version || (it.version == *version && !is_pending && it.unknown != unknown)
-            };
-            notices.extend(firing.iter().filter(is_news).map(|it| notice(it.since.clone(), unknown.clone())));
-            let last_end = held.iter().filter(|it| !it.is_firing).map(|it| it.version).max();
-            let raised = [Some(*since), *grounded].into_iter().find(|&it| it > last_end).flatten();
-            notices.extend(raised.filter(|_| firing.is_empty()).map(|it| notice(it.name(), unknown)));
+            if let Some(first) = firing.iter().min_by_key(|it| &it.since) {
+                let is_news =
+                    first.version < *version || (first.version == *version && has_reason && first.unknown != unknown);
+                notices.extend(is_news.then(|| notice(first.since.clone())));
+                // Two senders have raised it at once. One that is behind cannot tell that from the key's next warning.
+                let repeats = firing.iter().filter(|it| it.since != first.since && it.version <= *version);
+                let unknown = Some(format!("this is no all-clear: it goes on as the warning since {}", first.since));
+                notices.extend(repeats.map(|it| Notice { unknown: unknown.clone(), ..it.ended(*version) }));
+            } else {
+                let last_end = held.iter().filter(|it| !it.is_firing).map(|it| it.version).max();
+                let raised = [Some(*since), *grounded].into_iter().find(|&it| it > last_end).flatten();
+                notices.extend(raised.map(|it| notice(it.name())));
+            }
         }
         notices
     }
 
-    /// What an island has from the log may have been cleared since, so it speaks only of what it finds itself.
-    fn own_warning(&self, topic: &Topic) -> Option<&Warning> {
-        let is_own = match (&self.place, &topic.subject) {
-            (Place::Leader(_), _) => true,
-            (Place::Island(segment), Subject::Stale(island)) => *island == Some(*segment),
-            (Place::Island(_), Subject::Key(key)) => {
-                matches!(self.sentries.get(&topic.alert)?.verdict(key, self.unix_ms), Verdict::Firing(..))
-                    || self.board.levels.get(topic)?.warning.as_ref()?.version.is_live()
-            }
+    /// The warnings among these that a leader has raised, and the log has lost. It has each before any receiver does.
+    pub(crate) fn strays(&self, held: &[Notice]) -> Board {
+        let is_stray = |Notice { topic, is_firing, version, .. }: &&Notice| {
+            *is_firing
+                && self.place.island.is_none()
+                && matches!(topic.subject, Subject::Key(_))
+                && self.sentries.get(&topic.alert).is_some_and(|it| it.terms.defined_unix_ms == version.defined_unix_ms)
+                && !version.is_live()
+                && (0..=self.unix_ms / 1000).contains(&version.window.start_unix_s)
+                && self.board.warning(topic).is_none()
+                && Some(*version) > self.cleared(topic)
         };
-        self.board.levels.get(topic)?.warning.as_ref().filter(|_| is_own)
-    }
-
-    /// An island may have ended this by the live result of any window that has closed. No earlier result may undo that.
-    fn latest_end(&self, Notice { topic, version, .. }: &Notice) -> Option<Version> {
-        let (terms, warning) = (&self.sentries.get(&topic.alert)?.terms, self.own_warning(topic)?);
-        let closed = Version::before(terms.defined_unix_ms, Moment::new(self.unix_ms, terms.window_s).closed);
-        (matches!(topic.subject, Subject::Key(_)) && warning.since <= *version).then_some(closed)
+        let level = |Notice { topic, since, version, figures, .. }: &Notice| {
+            let window = since.split('.').next().and_then(|it| it.parse().ok()).unwrap_or(version.window);
+            let since = Version::before(version.defined_unix_ms, window).min(*version);
+            let warning = Warning { since, version: *version, figures: figures.clone(), grounded: None, told: vec![] };
+            (topic.clone(), Level { warning: Some(warning), cleared: None })
+        };
+        Board { levels: held.iter().filter(is_stray).map(level).collect() }
     }
 
     /// The newest result that shows it to be clear. Another box may have raised it, so the board need not have it.
     fn cleared(&self, topic: &Topic) -> Option<Version> {
         let level = self.board.levels.get(topic);
         let sentry = self.sentries.get(&topic.alert).filter(|_| level.is_none_or(|it| it.warning.is_none()));
-        let found = sentry.and_then(|sentry| match (&topic.subject, &self.place) {
-            (Subject::Key(key), _) => {
+        let found = sentry.and_then(|sentry| match &topic.subject {
+            Subject::Key(key) => {
                 if let Verdict::Clear(version) = sentry.verdict(key, self.unix_ms) {
                     Some(version)
                 } else {
                     None
                 }
             }
-            (Subject::Stale(Some(island)), Place::Leader(away)) if away.contains(island) => None,
-            (Subject::Stale(island), Place::Island(own)) if *island != Some(*own) => None,
-            (Subject::Stale(_), _) => sentry.fresh(self.unix_ms),
+            Subject::Stale(island) => sentry.fresh(self.unix_ms).filter(|_| self.place.answers_for(*island)),
         });
         found.max(level.and_then(|it| it.cleared))
-    }
-}
-
-/// For a receiver that forgets what has ended. A warning that has gone from it was cleared by a box that knew better.
-#[derive(Default)]
-pub struct Recollection {
-    /// When the receiver started. It forgets everything then.
-    life: u32,
-    last: BTreeMap<Topic, Notice>,
-}
-
-impl Recollection {
-    /// Adds the warnings that have ended to those that are `firing`.
-    pub fn complete(&mut self, life: &str, mut firing: Vec<Notice>, view: &View) -> Vec<Notice> {
-        let life = u32::from_le_bytes(*Digest::of(life.as_bytes()).0.first_chunk().expect("a digest is longer"));
-        if self.life != life {
-            *self = Self { life, last: BTreeMap::new() };
-        }
-        // An earlier leader has seen these there.
-        for (topic, &Warning { since, .. }) in view.board.warnings().filter(|it| it.1.told.contains(&life)) {
-            let (topic, figures) = (topic.clone(), Figures::new());
-            let notice = Notice { topic, is_firing: true, since: since.name(), version: since, figures, unknown: None };
-            self.last.entry(notice.topic.clone()).or_insert(notice);
-        }
-        let present = BTreeSet::from_iter(firing.iter().map(|it| it.topic.clone()));
-        self.last.retain(|topic, _| !present.contains(topic) && view.own_warning(topic).is_some());
-        for last in self.last.values_mut().filter(|it| it.is_firing) {
-            *last = last.ended(view.latest_end(last).map_or(last.version, |it| it.max(last.version)));
-        }
-        let gone = Vec::from_iter(self.last.values().cloned());
-        self.note(&firing);
-        firing.extend(gone);
-        firing
-    }
-
-    /// After a visit by this view. It is for the log, so that the next leader knows what has gone.
-    pub fn told(&self, view: &View) -> Told {
-        let untold = view.board.warnings().filter(|it| !it.1.told.contains(&self.life) && self.last.contains_key(it.0));
-        Told { life: self.life, warnings: untold.map(|(topic, it)| (topic.clone(), it.since)).collect() }
-    }
-
-    /// The receiver has taken these.
-    pub fn note(&mut self, notices: &[Notice]) {
-        self.last.extend(notices.iter().map(|it| (it.topic.clone(), it.clone())));
     }
 }

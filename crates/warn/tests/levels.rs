@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use proptest::prelude::*;
 use xorcast_model::{SegmentId, Window};
 use xorcast_warn::{
-    Board, Finding, Notice, Place, Recollection, Sentry, Sight, Subject, Terms, Topic, Version, View, Witness,
+    Advice, Board, Finding, Held, Notice, Place, Scope, Sender, Sentry, Sight, Subject, Terms, Topic, Version, View,
+    Witness,
 };
 
 const KEYS: [&str; 3] = ["a", "b,\"", ""];
@@ -96,6 +97,22 @@ fn finding(index: i64, revision: u32, loads: Loads) -> Finding {
     Finding { sight, ..Finding::read(version, revision > 1, &csv.into_inner().unwrap(), &terms()).unwrap() }
 }
 
+/// All keys fire, though the first has no readings.
+fn from_history(index: i64) -> Finding {
+    let sight = Sight::Through(vec![Witness::Counts("load".into(), [(KEYS[0].into(), Some(1.0))].into())]);
+    Finding { sight, ..finding(index, 1, [Load::Over; 3]) }
+}
+
+/// The leader's place.
+fn without(segment: SegmentId) -> Place {
+    Place { away: [segment].into(), ..Place::default() }
+}
+
+fn island_of(segment: SegmentId) -> Place {
+    let away = (0..4).map(SegmentId).filter(|&it| it != segment).collect();
+    Place { island: Some(segment), away, log_heard_unix_ms: 0 }
+}
+
 /// The leader, or an island's first box.
 #[derive(Clone)]
 struct Judge(View);
@@ -110,12 +127,11 @@ impl Judge {
     fn look(&mut self, closed: i64, finding: Option<Finding>) {
         let View { board, sentries, place, unix_ms } = &mut self.0;
         *unix_ms = window(closed).close_unix_ms(WINDOW_S as u32) + 1;
-        let island = if let Place::Island(segment) = place { Some(*segment) } else { None };
         for finding in finding.into_iter().flat_map(|it| [Finding { sight: Sight::Pending, ..it.clone() }, it]) {
             sentries.get_mut("x").unwrap().see(finding);
-            board.follow(sentries, island, *unix_ms);
+            board.follow(sentries, place, *unix_ms);
         }
-        board.follow(sentries, island, *unix_ms);
+        board.follow(sentries, place, *unix_ms);
     }
 }
 
@@ -124,18 +140,30 @@ impl Judge {
 struct Receiver {
     is_broker: bool,
     life: u32,
+    /// It acknowledges words on this, and keeps none.
+    drops: Option<Topic>,
     held: BTreeMap<(Topic, String), Notice>,
     raised: BTreeMap<Topic, usize>,
 }
 
 impl Receiver {
-    fn plan(&self, Judge(view): &Judge, recollection: &mut Recollection) -> Vec<Notice> {
-        let held = Vec::from_iter(self.held.values().cloned());
-        view.notices(&if self.is_broker { held } else { recollection.complete(&self.life.to_string(), held, view) })
+    /// A broker drops all but the start of its replay.
+    fn read(&self, scope: &Scope) -> Held {
+        let all = self.held.values().cloned();
+        let notices = match scope {
+            Scope::All => all.take(if self.is_broker { 1 } else { usize::MAX }).collect(),
+            Scope::Topics(topics) => all.filter(|it| topics.contains(&it.topic)).collect(),
+        };
+        let life = (!self.is_broker).then(|| self.life.to_string());
+        Held { life, notices, is_partial: self.is_broker || *scope != Scope::All }
+    }
+
+    fn advice(&self, Judge(view): &Judge, sender: &mut Sender) -> Advice {
+        sender.advise(&Scope::All, self.read(&Scope::All), view)
     }
 
     fn take(&mut self, notices: &[Notice]) {
-        for notice in notices {
+        for notice in notices.iter().filter(|it| Some(&it.topic) != self.drops.as_ref()) {
             let place = (notice.topic.clone(), if self.is_broker { String::new() } else { notice.since.clone() });
             let was_firing = self.held.insert(place, notice.clone()).is_some_and(|it| it.is_firing);
             *self.raised.entry(notice.topic.clone()).or_default() += usize::from(notice.is_firing && !was_firing);
@@ -143,11 +171,17 @@ impl Receiver {
         }
     }
 
-    fn visit(&mut self, judge: &Judge, recollection: &mut Recollection) -> usize {
-        let notices = self.plan(judge, recollection);
-        self.take(&notices);
-        recollection.note(&notices);
-        notices.len()
+    /// A check, and all the visits that it leads to. Gives how many words they wrote.
+    fn visit(&mut self, Judge(view): &Judge, sender: &mut Sender) -> usize {
+        let (mut written, mut is_check_due) = (0, true);
+        for _ in 0..10 {
+            let (Some(scope), _) = sender.plan(view, is_check_due) else { return written };
+            let notices = sender.advise(&scope, self.read(&scope), view).notices;
+            self.take(&notices);
+            sender.finish(true);
+            (written, is_check_due) = (written + notices.len(), is_check_due && scope != Scope::All);
+        }
+        panic!("it never comes to rest")
     }
 
     fn firing(&self, topic: &Topic) -> usize {
@@ -185,8 +219,8 @@ impl Naive {
 
 fn check(steps: Vec<Step>, is_broker: bool) {
     let (mut naive, mut closed, mut receiver) = (Naive::default(), 0, Receiver { is_broker, ..Receiver::default() });
-    let leader = |board: &Board, newest| Judge::new(board, newest, Place::Leader([].into()));
-    let (mut judge, mut recollection) = (leader(&Board::default(), 0), Recollection::default());
+    let leader = |board: &Board, newest| Judge::new(board, newest, Place::default());
+    let (mut judge, mut sender) = (leader(&Board::default(), 0), Sender::default());
     let (mut ghost, mut hanging, mut may_repeat) = (judge.clone(), Vec::new(), false);
     for step in steps.into_iter().chain([Step::Visit]) {
         let before = [0, 1, 2].map(|key| receiver.firing(&topic(KEYS[key])));
@@ -198,16 +232,19 @@ fn check(steps: Vec<Step>, is_broker: bool) {
             }
             Step::NewLeader => {
                 let (newest, next) = (naive.newest(), leader(&judge.0.board, naive.newest()));
-                (ghost, recollection) = (std::mem::replace(&mut judge, next), Recollection::default());
+                (ghost, sender) = (std::mem::replace(&mut judge, next), Sender::default());
                 let last = naive.0.iter().rfind(|it| it.0 == newest);
                 judge.look(closed, last.map(|it| finding(newest, naive.revisions(newest), it.2)));
             }
             Step::Visit => {
-                receiver.visit(&judge, &mut recollection);
-                assert_eq!(receiver.visit(&judge, &mut recollection), 0, "it never comes to rest");
+                receiver.visit(&judge, &mut sender);
+                assert_eq!(receiver.visit(&judge, &mut sender), 0, "it never comes to rest");
             }
             // A broker ends one visit when the next begins.
-            Step::Hang if !is_broker => hanging = receiver.plan(&judge, &mut recollection),
+            Step::Hang if !is_broker => {
+                hanging = receiver.advice(&judge, &mut sender).notices;
+                sender.finish(false);
+            }
             Step::Release => {
                 may_repeat |= hanging.iter().any(|it| it.is_firing);
                 receiver.take(&std::mem::take(&mut hanging));
@@ -215,7 +252,7 @@ fn check(steps: Vec<Step>, is_broker: bool) {
             Step::Haunt => {
                 // The log would not confirm it, so this is a pause just after it has.
                 may_repeat |= !is_broker;
-                receiver.visit(&ghost, &mut Recollection::default());
+                receiver.visit(&ghost, &mut Sender::default());
             }
             Step::RestartReceiver => (receiver.life, receiver.held, may_repeat) = (receiver.life + 1, [].into(), true),
             Step::Hang => {}
@@ -260,11 +297,10 @@ fn the_grid_and_an_island_each_speak_of_their_own_keys() {
     use Load::*;
     for is_broker in [false, true] {
         let (mut receiver, away) = (Receiver { is_broker, ..Receiver::default() }, SegmentId(2));
-        let (mut grid, mut of_grid) =
-            (Judge::new(&Board::default(), 0, Place::Leader([away].into())), Recollection::default());
+        let (mut grid, mut of_grid) = (Judge::new(&Board::default(), 0, without(away)), Sender::default());
         grid.look(1, Some(finding(1, 1, [Over, Fine, Over])));
         receiver.visit(&grid, &mut of_grid);
-        let (mut island, mut of_island) = (Judge::new(&grid.0.board, 1, Place::Island(away)), Recollection::default());
+        let (mut island, mut of_island) = (Judge::new(&grid.0.board, 1, island_of(away)), Sender::default());
         let mut both = |closed, on_grid: Option<Loads>, on_island: Option<Loads>| {
             grid.look(closed, on_grid.map(|it| finding(closed, 1, it)));
             island.look(closed, on_island.map(|it| finding(closed, 0, it)));
@@ -287,7 +323,7 @@ fn the_grid_and_an_island_each_speak_of_their_own_keys() {
         both(4, Some([Absent, Absent, Fine]), None);
         assert_eq!(both(5, Some([Absent, Absent, Fine]), None), [(0, 1), (1, 1), (0, 1), none, (1, 1)]);
 
-        grid.0.place = Place::Leader([].into());
+        grid.0.place = Place::default();
         grid.look(6, Some(finding(6, 1, [Fine, Over, Fine])));
         receiver.visit(&grid, &mut of_grid);
         assert_eq!(
@@ -303,24 +339,20 @@ fn what_an_island_has_cleared_is_raised_again_only_by_newer_readings() {
     use Load::*;
     for (is_broker, changes_leader) in [(false, false), (false, true), (true, true)] {
         let (mut receiver, away) = (Receiver { is_broker, ..Receiver::default() }, SegmentId(2));
-        let (mut grid, mut of_grid) =
-            (Judge::new(&Board::default(), 0, Place::Leader([away].into())), Recollection::default());
+        let (mut grid, mut of_grid) = (Judge::new(&Board::default(), 0, without(away)), Sender::default());
         grid.look(1, Some(finding(1, 1, [Over; 3])));
         receiver.visit(&grid, &mut of_grid);
-        let told = of_grid.told(&grid.0);
+        let told = receiver.advice(&grid, &mut of_grid).told;
         grid.0.board.note(&told);
-        let mut island = Judge::new(&grid.0.board, 1, Place::Island(away));
+        let mut island = Judge::new(&grid.0.board, 1, island_of(away));
         island.look(3, Some(finding(3, 0, [Fine, Absent, Absent])));
-        receiver.visit(&island, &mut Recollection::default());
+        receiver.visit(&island, &mut Sender::default());
         if changes_leader {
-            (grid, of_grid) = (Judge::new(&grid.0.board, 1, Place::Leader([away].into())), Recollection::default());
+            (grid, of_grid) = (Judge::new(&grid.0.board, 1, without(away)), Sender::default());
         }
         // Its backlog comes, and then its history alone says that it is over.
-        let without_readings =
-            Sight::Through(vec![Witness::Counts("load".into(), [(KEYS[0].into(), Some(1.0))].into())]);
-        let from_history = Finding { sight: without_readings, ..finding(4, 1, [Over; 3]) };
         for (closed, finding, firing) in
-            [(3, finding(2, 1, [Over; 3]), 0), (4, from_history, 0), (5, finding(5, 1, [Over; 3]), 1)]
+            [(3, finding(2, 1, [Over; 3]), 0), (4, from_history(4), 0), (5, finding(5, 1, [Over; 3]), 1)]
         {
             grid.look(closed, Some(finding));
             receiver.visit(&grid, &mut of_grid);
@@ -329,9 +361,189 @@ fn what_an_island_has_cleared_is_raised_again_only_by_newer_readings() {
     }
 }
 
+/// It has judged one window.
+fn judge_at(place: Place, index: i64, loads: Loads) -> Judge {
+    let mut judge = Judge::new(&Board::default(), 0, place.clone());
+    judge.look(index, Some(finding(index, place.island.is_none().into(), loads)));
+    judge
+}
+
+fn keys_on(board: &Board) -> [bool; 3] {
+    KEYS.map(|key| board.warning(&topic(key)).is_some())
+}
+
+#[test]
+fn a_receiver_that_drops_what_it_acknowledges_is_not_up_to_date() {
+    for is_broker in [false, true] {
+        let mut receiver = Receiver { is_broker, drops: Some(topic(KEYS[0])), ..Receiver::default() };
+        let (mut judge, mut sender) = (judge_at(Place::default(), 1, [Load::Over; 3]), Sender::default());
+        for (index, load, firing) in [(2, Load::Over, 1), (3, Load::Fine, 0)] {
+            judge.look(index, Some(finding(index, 1, [load; 3])));
+            receiver.drops = Some(topic(KEYS[0]));
+            receiver.visit(&judge, &mut sender);
+            assert_eq!(KEYS.map(|key| receiver.firing(&topic(key))), [1 - firing, firing, firing]);
+            assert!(sender.lack().unwrap().contains("\"a\" of x") && !sender.plan(&judge.0, false).1);
+            receiver.drops = None;
+            // One check writes it, and the next finds it.
+            assert_eq!([(); 2].map(|()| receiver.visit(&judge, &mut sender)), [1, 0]);
+            assert_eq!((receiver.firing(&topic(KEYS[0])), sender.lack()), (firing, None));
+            assert!(sender.plan(&judge.0, false).1);
+        }
+    }
+}
+
+#[test]
+fn a_receiver_that_holds_too_much_to_be_read_is_told_all_the_same() {
+    let (judge, mut sender) = (judge_at(Place::default(), 1, [Load::Over; 3]), Sender::default());
+    assert_eq!(sender.plan(&judge.0, true).0, Some(Scope::All));
+    sender.finish(false);
+    let scope = sender.plan(&judge.0, true).0.unwrap();
+    assert_eq!(scope, Scope::Topics(KEYS.map(topic).into()));
+    assert_eq!(sender.advise(&scope, Receiver::default().read(&scope), &judge.0).notices.len(), 3);
+}
+
+#[test]
+fn what_one_receiver_has_had_says_nothing_of_another_at_its_address() {
+    let (mut judge, mut day) = (judge_at(Place::default(), 1, [Load::Over; 3]), Receiver::default());
+    let mut sender = Sender::new("day".into());
+    day.visit(&judge, &mut sender);
+    judge.0.board.note(&day.advice(&judge, &mut sender).told);
+    assert_eq!(Receiver::default().visit(&judge, &mut Sender::new("night".into())), 3);
+}
+
+#[test]
+fn an_island_and_the_grid_that_raise_a_key_at_once_leave_one_warning() {
+    let island = judge_at(island_of(SegmentId(2)), 1, [Load::Over; 3]);
+    for (revision, raised) in [(1, 1), (2, 2)] {
+        let (mut grid, mut receiver) = (judge_at(without(SegmentId(2)), 0, [Load::Fine; 3]), Receiver::default());
+        grid.look(1, Some(finding(1, revision, [Load::Over; 3])));
+        let both = [&island, &grid].map(|it| receiver.advice(it, &mut Sender::default()).notices);
+        receiver.take(&both.concat());
+        receiver.visit(&grid, &mut Sender::default());
+        assert_eq!((receiver.firing(&topic(KEYS[0])), receiver.raised[&topic(KEYS[0])]), (1, raised));
+    }
+}
+
+#[test]
+fn an_island_refills_a_receiver_with_what_it_holds_from_the_log() {
+    let grid = judge_at(Place::default(), 1, [Load::Over; 3]);
+    let mut island = Judge::new(&grid.0.board, 1, island_of(SegmentId(2)));
+    island.look(2, Some(finding(2, 0, [Load::Short, Load::Absent, Load::Fine])));
+    for is_broker in [false, true] {
+        let mut receiver = Receiver { is_broker, ..Receiver::default() };
+        receiver.visit(&island, &mut Sender::default());
+        assert_eq!(KEYS.map(|key| receiver.firing(&topic(key))), [1, 1, 0]);
+    }
+}
+
+#[test]
+fn a_board_that_is_handed_in_brings_its_warnings_and_its_all_clears_once() {
+    use Load::*;
+    let mut grid = judge_at(without(SegmentId(2)), 1, [Over, Fine, Over]);
+    let mut island = Judge::new(&grid.0.board, 1, island_of(SegmentId(2)));
+    island.look(2, Some(finding(2, 0, [Fine, Over, Absent])));
+    let kept = island.0.board.beyond(&grid.0.board);
+    assert!(grid.0.board.merge(kept.clone()));
+    grid.look(3, Some(finding(3, 1, [Short; 3])));
+    assert_eq!(keys_on(&grid.0.board), [false, true, true]);
+    // A box that was down brings it again.
+    grid.look(4, Some(finding(4, 1, [Over, Fine, Short])));
+    grid.look(5, Some(finding(5, 1, [Short; 3])));
+    let before = grid.0.board.clone();
+    grid.0.board.merge(kept);
+    assert_eq!((keys_on(&before), &before), ([true, false, true], &grid.0.board));
+}
+
+proptest! {
+    #[test]
+    fn boards_merge_to_the_newest_word_on_each_key_in_any_order(
+        results in prop::collection::vec((0..3_usize, prop::array::uniform3(0..3_usize)), 1..8),
+    ) {
+        let base = judge_at(Place::default(), 1, [Load::Over; 3]).0.board;
+        let mut judges = [0, 1, 2].map(|it| Judge::new(&base, 1, island_of(SegmentId(it))));
+        let mut newest = [true; 3];
+        for (index, (judge, loads)) in (2..).zip(results) {
+            let (before, loads) = (keys_on(&judges[judge].0.board), loads.map(|it| [Load::Over, Load::Fine, Load::Short][it]));
+            judges[judge].look(index, Some(finding(index, 0, loads)));
+            for key in (0..3).filter(|&key| loads[key] == Load::Over || (loads[key] == Load::Fine && before[key])) {
+                newest[key] = loads[key] == Load::Over;
+            }
+        }
+        for order in [[0, 1, 2, 0], [2, 1, 0, 1], [1, 2, 2, 0]] {
+            let mut board = base.clone();
+            order.into_iter().for_each(|it| assert!(board.merge(judges[it].0.board.beyond(&base))));
+            prop_assert_eq!(keys_on(&board), newest);
+        }
+    }
+}
+
+#[test]
+fn an_island_that_is_stale_says_so_whatever_an_earlier_box_said_and_one_that_takes_it_in_ends_that() {
+    let (own, mut broker) = (SegmentId(2), Receiver { is_broker: true, ..Receiver::default() });
+    let mut first = Judge::new(&Board::default(), 0, island_of(own));
+    let mut firing = |judge: &Judge| (broker.visit(judge, &mut Sender::default()), broker.firing(&stale(Some(own)))).1;
+    first.look(3, None);
+    assert_eq!(firing(&first), 1);
+    first.look(4, Some(finding(4, 0, [Load::Fine; 3])));
+    assert_eq!(firing(&first), 0);
+    let mut next = Judge::new(&Board::default(), 0, island_of(own));
+    next.look(7, None);
+    assert_eq!(firing(&next), 1);
+
+    let mut other = Judge::new(&next.0.board, 0, island_of(SegmentId(0)));
+    other.look(8, Some(finding(8, 0, [Load::Fine; 3])));
+    assert_eq!(firing(&other), 1);
+    other.0.place.away.remove(&own);
+    other.look(8, None);
+    assert_eq!((firing(&other), other.0.board.warnings().count()), (0, 0));
+}
+
+#[test]
+fn staleness_by_a_clock_that_was_ahead_ends_with_a_fresh_result() {
+    let mut ahead = Judge::new(&Board::default(), 0, island_of(SegmentId(2)));
+    ahead.look(1_000, None);
+    let (mut grid, mut receiver) = (judge_at(Place::default(), 5, [Load::Fine; 3]), Receiver::default());
+    receiver.visit(&ahead, &mut Sender::default());
+    grid.0.board.merge(ahead.0.board.reckoned(&grid.0.sentries, &grid.0.place, grid.0.unix_ms));
+    grid.look(5, None);
+    receiver.visit(&grid, &mut Sender::default());
+    assert_eq!((grid.0.board.warnings().count(), receiver.held.len()), (0, 0));
+}
+
+#[test]
+fn what_a_lost_history_told_a_receiver_is_overruled_or_taken_up() {
+    use Load::*;
+    let mut broker = Receiver { is_broker: true, ..Receiver::default() };
+    let mut lost = judge_at(Place::default(), 1, [Over; 3]);
+    broker.visit(&lost, &mut Sender::default());
+    lost.look(2, Some(finding(2, 1, [Fine, Over, Short])));
+    broker.visit(&lost, &mut Sender::default());
+    // The alert had been set anew.
+    broker.held.values_mut().for_each(|it| it.version.defined_unix_ms += 1);
+    let (restored, mut sender) = (judge_at(Place::default(), 3, [Over, Fine, Short]), Sender::default());
+    let scope = Scope::Topics(KEYS.map(topic).into());
+    let Advice { notices, strays, .. } = sender.advise(&scope, broker.read(&scope), &restored.0);
+    broker.take(&notices);
+    assert_eq!(KEYS.map(|key| broker.firing(&topic(key))), [1, 0, 1]);
+    assert_eq!(keys_on(&strays), [false, false, true]);
+}
+
+#[test]
+fn a_dismissed_key_is_raised_again_only_by_its_own_readings() {
+    let mut judge = judge_at(Place::default(), 1, [Load::Over; 3]);
+    judge.0.board.dismiss(topic(KEYS[0]), Version::after(1, window(1)));
+    let month = 30 * 86_400 / WINDOW_S;
+    for index in [2, month, month + 1] {
+        judge.look(index, Some(from_history(index)));
+        assert_eq!(keys_on(&judge.0.board), [false, true, true]);
+    }
+    judge.look(month + 2, Some(finding(month + 2, 1, [Load::Over; 3])));
+    assert_eq!(keys_on(&judge.0.board), [true; 3]);
+}
+
 #[test]
 fn an_island_raises_nothing_for_a_key_of_which_it_has_no_readings() {
-    let mut island = Judge::new(&Board::default(), 0, Place::Island(SegmentId(0)));
+    let mut island = Judge::new(&Board::default(), 0, island_of(SegmentId(0)));
     let shares = [(KEYS[0].into(), Some(1.0)), (KEYS[1].into(), None)].into();
     let sight = Sight::Through(vec![Witness::Counts("load".into(), shares)]);
     island.look(1, Some(Finding { sight, ..finding(1, 0, [Load::Over; 3]) }));
@@ -340,8 +552,8 @@ fn an_island_raises_nothing_for_a_key_of_which_it_has_no_readings() {
 
 #[test]
 fn a_dismissed_warning_waits_for_a_later_window_and_a_removed_alert_ends_all() {
-    let (mut judge, mut receiver) = (Judge::new(&Board::default(), 0, Place::Leader([].into())), Receiver::default());
-    let mut firing = |judge: &Judge| (receiver.visit(judge, &mut Recollection::default()), receiver.held.len()).1;
+    let (mut judge, mut receiver) = (Judge::new(&Board::default(), 0, Place::default()), Receiver::default());
+    let mut firing = |judge: &Judge| (receiver.visit(judge, &mut Sender::default()), receiver.held.len()).1;
     judge.look(1, Some(finding(1, 1, [Load::Over; 3])));
     assert_eq!(firing(&judge), 3);
     judge.0.board.dismiss(topic(KEYS[0]), Version::after(1, window(1)));
@@ -356,7 +568,7 @@ fn a_dismissed_warning_waits_for_a_later_window_and_a_removed_alert_ends_all() {
 
 #[test]
 fn an_alert_behind_an_empty_forecast_goes_stale() {
-    let mut judge = Judge::new(&Board::default(), 0, Place::Leader([].into()));
+    let mut judge = Judge::new(&Board::default(), 0, Place::default());
     for index in 1..=2 {
         let sight = Sight::Through(vec![Witness::Names("forecast".into(), [].into())]);
         judge.look(index, Some(Finding { sight, ..finding(index, 1, [Load::Fine; 3]) }));
@@ -380,7 +592,7 @@ fn a_condition_that_is_null_clears_nothing() {
 #[test]
 fn a_board_always_fits_the_log_and_says_so_if_warnings_do_not() {
     let noise = |it: i64| xorcast_model::Digest::of(&it.to_le_bytes()).to_string();
-    let mut judge = Judge::new(&Board::default(), 0, Place::Leader([].into()));
+    let mut judge = Judge::new(&Board::default(), 0, Place::default());
     for (index, keys, is_full) in [(1, 12_000, false), (2, 60_000, true)] {
         let rows = (0..keys).map(|key| format!("{},{}{}\n", &noise(key)[..8], noise(-key), noise(key + index)));
         let (csv, version) =

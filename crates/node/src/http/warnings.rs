@@ -1,5 +1,7 @@
 //! The routes of warnings.
 
+use std::sync::Arc;
+
 use axum::extract::State;
 use axum::{Extension, Json};
 
@@ -18,7 +20,7 @@ pub(super) fn add_to(routes: &mut Routes) {
     routes.post("/v1/receiver/remove", Role::Admin, remove_receiver, "Stops sending them there");
 }
 
-async fn warnings(State(api): State<Api>) -> Result<Json<api::Warnings>> {
+async fn warnings(State(api): State<Api>) -> Result<Json<Arc<api::Warnings>>> {
     api.node.warnings().await.map(Json)
 }
 

@@ -46,7 +46,7 @@ impl Node {
     pub async fn metrics(&self) -> Result<String> {
         let mut page = Page::default();
         self.write_own(&mut page)?;
-        self.own_warnings().await.inspect(|it| write_warnings(&mut page, it));
+        self.own_warnings().await.inspect(|it| write_warnings(&mut page, &it.warnings));
         let (Some(lead), now_unix_ms) = (self.leadership(), (self.clock)()) else { return Ok(page.0) };
         self.write_grid(&mut page);
         self.write_copies(&mut page);

@@ -6,7 +6,7 @@ use xorcast_warn::{Board, Receiver, Receivers, Subject, Topic, Version};
 
 use crate::{Error, Node, Result, api};
 
-const RECEIVERS_MAX: usize = 8;
+pub(super) const RECEIVERS_MAX: usize = 8;
 const NAME_BYTES_MAX: usize = 100;
 const KEY_BYTES_MAX: usize = 256;
 
@@ -31,8 +31,7 @@ impl Node {
         let set = |value: Option<&[u8]>| {
             let mut all = open_receivers(value);
             all.remove(&name);
-            let is_twin = |it: &Receiver| it.address() == receiver.address() && it.labels == receiver.labels;
-            if let Some((twin, _)) = all.iter().find(|it| is_twin(it.1)) {
+            if let Some((twin, _)) = all.iter().find(|it| receiver.is_twin_of(it.1)) {
                 return Err(Error::invalid(format!("receiver {twin:?} has that address")));
             } else if all.len() >= RECEIVERS_MAX {
                 return Err(Error::invalid(format!("a grid may have {RECEIVERS_MAX} receivers")));
@@ -40,19 +39,20 @@ impl Node {
             all.insert(name.clone(), receiver.clone());
             Ok(Some(cbor::encode(&all).into()))
         };
+        self.note_former(who, &name, Some(&receiver)).await?;
         self.change_setting(who, RECEIVERS, set).await
     }
 
-    /// It keeps what it holds.
     pub async fn remove_receiver(&self, who: &str, name: &str) -> Result<()> {
         let remove = |value: Option<&[u8]>| {
             let mut all = open_receivers(value);
             Ok(all.remove(name).map(|_| cbor::encode(&all).into()))
         };
+        self.note_former(who, name, None).await?;
         self.change_setting(who, RECEIVERS, remove).await
     }
 
-    /// It need not be on the board: an island may have raised it, for an alert that has since been removed.
+    /// It need not be on the board: an island that never came back may have raised it.
     pub async fn dismiss_warning(
         &self,
         who: &str,

@@ -7,7 +7,8 @@
 //! | `committed`, `live` | Where each of the two gets its findings |
 //! | `ground`, `evidence` | What a result was made from, and for which keys all that is known |
 //! | `history`, `forecasts` | What earlier results, and tables of forecasts, may lack |
-//! | `courier` | Which box visits a receiver |
+//! | `keeper`, `handover` | The board, and how every box keeps and hands in what the log lacks of it |
+//! | `visits`, `formers`, `courier` | When a receiver is visited, how one is closed out, and by which box |
 //! | `changes`, `report` | The API |
 
 mod backlog;
@@ -16,11 +17,15 @@ mod committed;
 mod courier;
 mod evidence;
 mod forecasts;
+mod formers;
 mod ground;
+mod handover;
 mod history;
+mod keeper;
 mod live;
 mod options;
 mod report;
+mod visits;
 mod watch;
 
 use xorcast_catalog::{Coverage, RankedSchedule, Schedule, schedule_behind};
@@ -32,6 +37,7 @@ use crate::Node;
 pub(crate) fn start(node: &Node) {
     report::serve(node);
     courier::serve(node);
+    handover::start(node);
     node.spawn(watch::run(node.clone()));
 }
 

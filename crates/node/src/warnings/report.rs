@@ -1,12 +1,15 @@
 //! What is firing, from the box that judges.
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 use xorcast_model::wire;
 use xorcast_net::Class;
-use xorcast_warn::{Place, Subject, Topic, View};
+use xorcast_warn::{Subject, Topic, View};
 
 use crate::services::WARNINGS;
 use crate::{Error, Node, Result, api};
@@ -16,18 +19,45 @@ const UNKNOWN_KEYS_MAX: usize = 1_000;
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(15);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
+/// Reasons change with the time alone.
+const REPORT_LIFE: Duration = Duration::from_secs(1);
+
+/// A list may have megabytes, and any number of consoles may ask. So it is made once, read once, and shared.
+#[derive(Default)]
+pub(super) struct Reports {
+    own: Mutex<Option<Made>>,
+    /// The last from the box that judges.
+    heard: Mutex<Option<Report>>,
+}
+
+struct Made {
+    at: Instant,
+    /// Whether it is the leader's, and how often the view had changed.
+    edition: (bool, u64),
+    report: Report,
+}
+
+#[derive(Clone)]
+pub(crate) struct Report {
+    pub warnings: Arc<api::Warnings>,
+    /// As it travels.
+    sealed: Bytes,
+}
+
 pub(super) fn serve(node: &Node) {
     let own = node.clone();
     node.link.serve(WARNINGS, move |_, _| {
         let node = own.clone();
-        async move { wire::encode_compressed(&node.own_warnings().await) }
+        async move {
+            node.own_warnings().await.map_or_else(|| wire::encode_compressed(&None::<api::Warnings>), |it| it.sealed)
+        }
     });
 }
 
 impl Node {
-    pub async fn warnings(&self) -> Result<api::Warnings> {
+    pub async fn warnings(&self) -> Result<Arc<api::Warnings>> {
         if self.check_has_warnings().is_err() && self.catalog.leader().borrow().is_some() {
-            return Ok(api::Warnings::default());
+            return Ok(Arc::default());
         }
         let ask = async {
             loop {
@@ -36,7 +66,7 @@ impl Node {
                     reply = self.link.call(self.live.coordinator(), WARNINGS, Class::Plain, Bytes::new()) => reply.ok(),
                     _ = leader.changed() => None,
                 };
-                match reply.and_then(|it| wire::decode_compressed(&it).ok()?) {
+                match async { self.open_report(reply?).await }.await {
                     Some(warnings) => return warnings,
                     None => sleep(RETRY_DELAY).await,
                 }
@@ -46,11 +76,35 @@ impl Node {
         answer.map_err(|_| Error::unavailable("no box in reach judges warnings just now"))
     }
 
+    async fn open_report(&self, sealed: Bytes) -> Option<Arc<api::Warnings>> {
+        let mut heard = self.watches.reports.heard.lock().await;
+        if heard.as_ref().is_none_or(|it| it.sealed != sealed) {
+            let open = move || Some(Report { warnings: wire::decode_compressed::<Option<_>>(&sealed).ok()??, sealed });
+            *heard = self.cpu.brief(open).await;
+        }
+        Some(heard.as_ref()?.warnings.clone())
+    }
+
     /// `None` unless this box judges them.
-    pub(crate) async fn own_warnings(&self) -> Option<api::Warnings> {
-        let (view, receivers) = self.watches.report()?;
-        let node = self.link.grid().name(self.link.id());
-        Some(self.cpu.brief(move || api::Warnings { receivers, node, ..describe(&view) }).await)
+    pub(crate) async fn own_warnings(&self) -> Option<Report> {
+        let mut own = self.watches.reports.own.lock().await;
+        let watch = self.watches.present()?;
+        let edition = (watch.is_leaders, watch.changes.load(Ordering::Relaxed));
+        let (view, receivers) =
+            (watch.view.borrow().clone()?, Vec::from_iter(watch.receivers.lock().values().cloned()));
+        drop(watch);
+        let is_present = |it: &Made| {
+            it.edition == edition && it.report.warnings.receivers == receivers && it.at.elapsed() < REPORT_LIFE
+        };
+        if !own.as_ref().is_some_and(is_present) {
+            let node = self.link.grid().name(self.link.id());
+            let make = move || {
+                let warnings = Arc::new(api::Warnings { receivers, node, ..describe(&view) });
+                Report { sealed: wire::encode_compressed(&Some(&warnings)), warnings }
+            };
+            *own = Some(Made { report: self.cpu.brief(make).await, at: Instant::now(), edition });
+        }
+        Some(own.as_ref()?.report.clone())
     }
 }
 
@@ -77,6 +131,6 @@ fn describe(view: &View) -> api::Warnings {
             unknown_keys,
         }
     });
-    let island = matches!(view.place, Place::Island(_));
+    let island = view.place.island.is_some();
     api::Warnings { firing: firing.collect(), alerts: alerts.collect(), island, ..Default::default() }
 }

@@ -1,32 +1,41 @@
-//! Alertmanager's API, version 2. It ends an alert that is not repeated, so ours end only in ten years, or when told to.
+//! Alertmanager's API, version 2. It ends an alert that is not repeated, so ours have an end in the far future until told otherwise.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
-use chrono::{DateTime, TimeDelta, Utc};
-use reqwest::header::{CONTENT_TYPE, DATE};
+use chrono::{DateTime, Utc};
+use reqwest::header::CONTENT_TYPE;
 use reqwest::{Certificate, Client, RequestBuilder, redirect};
 use serde::Deserialize;
 use serde_json::json;
 use url::Url;
 use xorcast_model::SegmentId;
 
-use super::{ANSWER_WAIT_MAX, HELD_BYTES_MAX, Held, aside};
+use super::{ANSWER_WAIT_MAX, HELD_BYTES_MAX, READ_TIME_MAX, within};
 use crate::receiver::label_name;
-use crate::{Notice, Receiver, Subject, Topic};
+use crate::{Figures, Held, Notice, Receiver, Scope, Subject, Topic};
 
 const SOURCE: &str = "xorcast";
 const STALE_NAME: &str = "XorcastAlertStale";
-const LIFE: TimeDelta = TimeDelta::days(3_650);
+const NEVER: &str = "2200-01-01T00:00:00Z";
 const ALERTS_PER_POST: usize = 500;
+/// Proxies refuse an address of over 8 KiB, and a sign takes three bytes there.
+const PATTERN_BYTES_MAX: usize = 2_000;
+const WINDOW: &str = "xorcast_window";
+const VERSION: &str = "xorcast_version";
+const UNKNOWN: &str = "xorcast_unknown";
+/// Begins a name in Prometheus's escaping.
+const ESCAPED: &str = "U__";
 
 type Texts = BTreeMap<String, String>;
 
 #[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 struct Alert {
     labels: Texts,
     #[serde(default)]
     annotations: Texts,
+    updated_at: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -34,7 +43,12 @@ struct Status {
     uptime: String,
 }
 
-pub(super) async fn visit<F>(receiver: &Receiver, url: &Url, advise: impl FnOnce(Held) -> F) -> Result<()>
+pub(super) async fn visit<F>(
+    receiver: &Receiver,
+    url: &Url,
+    scope: &Scope,
+    advise: impl FnOnce(Held) -> F,
+) -> Result<()>
 where
     F: Future<Output = Result<Vec<Notice>>>,
 {
@@ -44,34 +58,65 @@ where
         client = client.add_root_certificate(certificate);
     }
     let (client, base) = (client.build()?, url.as_str().trim_end_matches('/'));
-    let (alerts, filter) = (format!("{base}/api/v2/alerts"), format!("source=\"{SOURCE}\""));
-    let (listed, _) = ask(client.get(&alerts).query(&[("filter", filter)])).await?;
-    // Afterwards, so that a list which a restart has emptied is known for that.
-    let (status, now) = ask(client.get(format!("{base}/api/v2/status"))).await?;
-    let life = serde_json::from_slice::<Status>(&status).context("it is not Alertmanager")?.uptime;
-    let labels = receiver.labels.clone();
-    let firing = aside(move || {
-        let alerts = serde_json::from_slice::<Vec<Alert>>(&listed);
-        alerts.map(|all| Vec::from_iter(all.into_iter().filter_map(|it| read(it, &labels))))
-    });
-    let held = Held { life: Some(life), notices: firing.await?.context("it is not Alertmanager")? };
-    for notices in advise(held).await?.chunks(ALERTS_PER_POST) {
-        let body = serde_json::to_vec(&Vec::from_iter(notices.iter().map(|it| write(it, &receiver.labels, now))))?;
+    let alerts = format!("{base}/api/v2/alerts");
+    // By topic and `since`, each with the time of its last change.
+    let mut firing = BTreeMap::new();
+    let read_all = async {
+        for filters in filters_of(scope, &receiver.labels) {
+            let query = Vec::from_iter(filters.into_iter().map(|it| ("filter", it)));
+            let (listed, labels) = (ask(client.get(&alerts).query(&query)).await?, receiver.labels.clone());
+            // The box has one thread for the log and the link, and a receiver may hold megabytes.
+            let own = tokio::task::spawn_blocking(move || {
+                let own = |mut it: Alert| Some((it.updated_at.take(), read(it, &labels)?));
+                serde_json::from_slice::<Vec<Alert>>(&listed).map(|all| Vec::from_iter(all.into_iter().filter_map(own)))
+            });
+            let own = own.await?.context("it is not Alertmanager")?;
+            firing.extend(own.into_iter().map(|(time, it)| ((it.topic.clone(), it.since.clone()), (it, time))));
+        }
+        // Afterwards, so that a list which a restart has emptied is known for that.
+        let status = ask(client.get(format!("{base}/api/v2/status"))).await?;
+        serde_json::from_slice::<Status>(&status).context("it is not Alertmanager")
+    };
+    let life = Some(within(READ_TIME_MAX, read_all).await?.uptime);
+    let notices = firing.values().map(|it| it.0.clone()).collect();
+    let alert = |it: &Notice| {
+        let updated_at = firing.get(&(it.topic.clone(), it.since.clone())).and_then(|it| it.1.as_deref());
+        write(it, &receiver.labels, updated_at)
+    };
+    for notices in advise(Held { life, notices, is_partial: *scope != Scope::All }).await?.chunks(ALERTS_PER_POST) {
+        let body = serde_json::to_vec(&Vec::from_iter(notices.iter().map(alert)))?;
         ask(client.post(&alerts).header(CONTENT_TYPE, "application/json").body(body)).await?;
     }
     Ok(())
 }
 
-/// Also gives the time by Alertmanager's own clock. It would ignore an end that lay in its future.
-async fn ask(request: RequestBuilder) -> Result<(Vec<u8>, DateTime<Utc>)> {
+async fn ask(request: RequestBuilder) -> Result<Vec<u8>> {
     let (mut response, mut body) = (request.send().await.map_err(reqwest::Error::without_url)?, Vec::new());
     ensure!(response.status().is_success(), "it answered {}", response.status());
-    let date = response.headers().get(DATE).and_then(|it| DateTime::parse_from_rfc2822(it.to_str().ok()?).ok());
     while let Some(piece) = response.chunk().await.map_err(reqwest::Error::without_url)? {
         body.extend(piece);
         ensure!(body.len() <= HELD_BYTES_MAX, "its answer has over {} MiB", HELD_BYTES_MAX >> 20);
     }
-    Ok((body, date.map_or_else(Utc::now, |it| it.to_utc())))
+    Ok(body)
+}
+
+/// Those of each request. They may let more through, and so need none of the escapes that differ between its releases.
+fn filters_of(scope: &Scope, further: &Texts) -> Vec<Vec<String>> {
+    let pattern = |text: &str| text.replace(|it: char| !it.is_ascii_alphanumeric(), ".");
+    let filter = |name: &str, pattern: &str| format!("{name}=~\"(?s:{pattern})\"");
+    let own = further.iter().map(|(name, value)| filter(name, &pattern(value)));
+    let own = Vec::from_iter(own.chain([format!("source=\"{SOURCE}\"")]));
+    let Scope::Topics(topics) = scope else { return vec![own] };
+    let key = |it: &Topic| if let Subject::Key(key) = &it.subject { pattern(key) } else { String::new() };
+    let mut parts = Vec::<(&str, String)>::new();
+    for (alert, key) in BTreeSet::from_iter(topics.iter().map(|it| (&it.alert[..], key(it)))) {
+        match parts.last_mut().filter(|it| it.0 == alert && it.1.len() < PATTERN_BYTES_MAX) {
+            Some((_, keys)) => *keys += &format!("|{key}"),
+            None => parts.push((alert, key)),
+        }
+    }
+    let filters = |(alert, keys): (_, String)| [filter("schedule", &pattern(alert)), filter("key", &keys)];
+    parts.into_iter().map(|part| own.iter().cloned().chain(filters(part)).collect()).collect()
 }
 
 fn labels_of(Topic { alert, subject }: &Topic, since: &str, further: &Texts) -> Texts {
@@ -85,31 +130,47 @@ fn labels_of(Topic { alert, subject }: &Topic, since: &str, further: &Texts) -> 
     labels.chain(further.clone()).collect()
 }
 
-fn write(notice: &Notice, further: &Texts, now: DateTime<Utc>) -> serde_json::Value {
+/// It ignores an end that lies in its future. So a warning ends at its last change there, which is past whatever other clocks say.
+fn write(notice: &Notice, further: &Texts, updated_at: Option<&str>) -> serde_json::Value {
     let Notice { topic, is_firing, since, version, figures, unknown } = notice;
-    let mut annotations = Texts::from_iter(figures.iter().map(|(column, cell)| (label_name(column), cell.clone())));
-    annotations.extend([
-        ("xorcast_window".into(), version.window.to_string()),
-        ("xorcast_version".into(), version.to_string()),
-    ]);
-    annotations.extend(unknown.clone().map(|reason| ("xorcast_unknown".into(), reason)));
-    json!({
-        "labels": labels_of(topic, since, further),
-        "annotations": annotations,
-        "startsAt": now,
-        "endsAt": if *is_firing { now + LIFE } else { now },
-    })
+    let mut annotations = annotations_of(figures);
+    annotations.extend([(WINDOW.into(), version.window.to_string()), (VERSION.into(), version.to_string())]);
+    annotations.extend(unknown.clone().map(|reason| (UNKNOWN.into(), reason)));
+    let past = updated_at.map_or(json!(DateTime::UNIX_EPOCH), |it| json!(it));
+    let (start, end) = if *is_firing { (json!(Utc::now()), json!(NEVER)) } else { (past.clone(), past) };
+    json!({"labels": labels_of(topic, since, further), "annotations": annotations, "startsAt": start, "endsAt": end})
+}
+
+/// Columns that would share a name are escaped as Prometheus does it, so that no figure is lost.
+fn annotations_of(figures: &Figures) -> Texts {
+    let mut users = BTreeMap::from([WINDOW, VERSION, UNKNOWN].map(|it| (it.to_owned(), 1)));
+    figures.keys().for_each(|column| *users.entry(label_name(column)).or_default() += 1);
+    let name = |column: &str| {
+        let plain = label_name(column);
+        let is_own = users[&plain] == 1 || (plain == column && ![WINDOW, VERSION, UNKNOWN].contains(&column));
+        let escape = |it: char| match it {
+            '_' => "__".to_owned(),
+            _ if it.is_ascii_alphanumeric() => it.to_string(),
+            _ => format!("_{:x}_", u32::from(it)),
+        };
+        if is_own && !plain.starts_with(ESCAPED) {
+            plain
+        } else {
+            ESCAPED.to_owned() + &String::from_iter(column.chars().map(escape))
+        }
+    };
+    figures.iter().map(|(column, cell)| (name(column), cell.clone())).collect()
 }
 
 /// `None` if it is another grid's.
-fn read(Alert { labels, annotations: mut figures }: Alert, further: &Texts) -> Option<Notice> {
+fn read(Alert { labels, annotations: mut figures, .. }: Alert, further: &Texts) -> Option<Notice> {
     let (alert, since) = (labels.get("schedule")?.clone(), labels.get("since")?.clone());
     let subject = match *labels.get("alertname")? == alert {
         true => Subject::Key(labels.get("key").cloned().unwrap_or_default()),
         false => Subject::Stale(labels.get("island").and_then(|it| it.parse().ok()).map(SegmentId)),
     };
-    let (topic, version) = (Topic { alert, subject }, figures.remove("xorcast_version")?.parse().ok()?);
-    let unknown = figures.remove("xorcast_unknown");
+    let (topic, version) = (Topic { alert, subject }, figures.remove(VERSION)?.parse().ok()?);
+    let (unknown, _) = (figures.remove(UNKNOWN), figures.remove(WINDOW));
     (labels == labels_of(&topic, &since, further)).then_some(Notice {
         topic,
         is_firing: true,
@@ -118,4 +179,14 @@ fn read(Alert { labels, annotations: mut figures }: Alert, further: &Texts) -> O
         figures,
         unknown,
     })
+}
+
+#[test]
+fn no_figure_takes_the_place_of_another() {
+    let columns = ["kw", "peak kw", "a - b", "a / b", "a___b", "ισχύς", "όριον", UNKNOWN, "U__a_20__2d__20_b"];
+    let annotations = annotations_of(&columns.map(|it| (it.to_owned(), it.to_owned())).into());
+    assert_eq!(annotations.len(), columns.len());
+    assert!(annotations.keys().all(|it| label_name(it) == *it && it != UNKNOWN));
+    let named = ["kw", "peak_kw", "a___b", "U__a_20__2d__20_b"].map(|it| &annotations[it][..]);
+    assert_eq!(named, ["kw", "peak kw", "a___b", "a - b"]);
 }

@@ -9,65 +9,39 @@ use anyhow::{Context, Result, anyhow};
 use minicbor::{Decode, Encode};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
+use xorcast_model::NodeId;
 
-use crate::{Notice, Receiver, Recollection, Told, View};
+use crate::{Held, Notice, Receiver, Scope};
 
 /// For each answer.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(10);
-const VISIT_TIME_MAX: Duration = Duration::from_secs(120);
+pub const READ_TIME_MAX: Duration = Duration::from_secs(20);
+pub const VISIT_TIME_MAX: Duration = Duration::from_secs(120);
 /// Of what a receiver holds.
 const HELD_BYTES_MAX: usize = 32 << 20;
 
-/// What a receiver holds.
-#[derive(Encode, Decode)]
-pub struct Held {
-    /// When it started, if it forgets what has ended.
+#[derive(Clone, Default, Encode, Decode)]
+pub struct Plan {
     #[n(0)]
-    life: Option<String>,
+    pub scope: Scope,
+    /// The box whose visit it is, unless that speaks for the log.
     #[n(1)]
-    notices: Vec<Notice>,
-}
-
-/// Decides what one receiver is told.
-#[derive(Default)]
-pub struct Sender {
-    recollection: Recollection,
-    /// For a receiver that forgets, what it is being told and by which view.
-    under_way: Option<(Vec<Notice>, View)>,
-}
-
-impl Sender {
-    pub async fn advise(&mut self, Held { life, notices: mut held }: Held, view: View) -> Option<Vec<Notice>> {
-        if let Some(life) = &life {
-            held = self.recollection.complete(life, held, &view);
-        }
-        let (notices, view) = aside(move || (view.notices(&held), view)).await.ok()?;
-        self.under_way = life.map(|_| (notices.clone(), view));
-        Some(notices)
-    }
-
-    /// After each visit.
-    pub fn finish(&mut self, has_arrived: bool) -> Option<Told> {
-        let (notices, view) = self.under_way.take().filter(|_| has_arrived)?;
-        self.recollection.note(&notices);
-        Some(self.recollection.told(&view))
-    }
+    pub speaker: Option<NodeId>,
 }
 
 /// `advise` is asked once the receiver has answered, so that a slow one gets the newest word.
-pub async fn visit<F>(receiver: &Receiver, advise: impl FnOnce(Held) -> F) -> Result<(), String>
+pub async fn visit<F>(receiver: &Receiver, plan: &Plan, advise: impl FnOnce(Held) -> F) -> Result<(), String>
 where
     F: Future<Output = Result<Vec<Notice>, String>>,
 {
     let (url, advise) = (receiver.parsed()?, |held| async { advise(held).await.map_err(|reason| anyhow!(reason)) });
     let visit = async {
         match url.scheme() {
-            "mqtt" | "mqtts" => mqtt::visit(receiver, &url, advise).await,
-            _ => alertmanager::visit(receiver, &url, advise).await,
+            "mqtt" | "mqtts" => mqtt::visit(receiver, &url, plan, advise).await,
+            _ => alertmanager::visit(receiver, &url, &plan.scope, advise).await,
         }
     };
-    let visited = timeout(VISIT_TIME_MAX, visit).await.context("it is too slow");
-    visited.flatten().map_err(|error| format!("{error:#}"))
+    within(VISIT_TIME_MAX, visit).await.map_err(|error| format!("{error:#}"))
 }
 
 /// Whether this box has a way to it. Several may try at once, as they could not with visits to a broker.
@@ -75,10 +49,10 @@ pub async fn connect(receiver: &Receiver) -> Result<(), String> {
     let url = receiver.parsed()?;
     let port = url.port_or_known_default().unwrap_or(mqtt::default_port(receiver));
     let address = format!("{}:{port}", url.host_str().unwrap_or_default());
-    TcpStream::connect(address).await.map(drop).map_err(|error| error.to_string())
+    let connect = async { Ok(TcpStream::connect(address).await?) };
+    within(ANSWER_WAIT_MAX, connect).await.map(drop).map_err(|error| error.to_string())
 }
 
-/// The box has one thread for the log and the link, and a receiver may hold megabytes.
-async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
-    Ok(tokio::task::spawn_blocking(work).await?)
+async fn within<T>(time: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(time, work).await.context("it is too slow").flatten()
 }

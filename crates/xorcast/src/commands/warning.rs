@@ -45,7 +45,7 @@ pub enum Command {
         #[arg(long, value_name = "NAME=VALUE")]
         label: Vec<String>,
     },
-    /// Stop sending to a receiver. It keeps the warnings that it has
+    /// Stop sending to a receiver. Its warnings are told that nobody keeps them up any more
     RemoveReceiver {
         #[command(flatten)]
         cluster: ClusterArg,

@@ -361,3 +361,43 @@ fn a_result_stays_outdated_until_the_late_file_that_a_recovery_lost_is_back() {
     eventually("the result is revised", || result() == (format!("{FIRST}z,9\n"), false));
     assert!(!site.doctor().contains("late input"));
 }
+
+#[test]
+fn a_warning_that_no_result_has_cleared_outlasts_a_forced_recovery_and_a_restore() {
+    let grid = Grid::start(1);
+    let (site, first) = (&grid.site, chrono::Utc::now().timestamp() / 900 * 900 - 7_200);
+    let time =
+        |index: i64| chrono::DateTime::from_timestamp(first + 900 * index, 0).unwrap().format("%FT%RZ").to_string();
+    let load = |index: i64, kws: &[u32]| {
+        let rows = kws.iter().map(|kw| format!("{},F1,{kw}\n", time(index).replace('Z', ":00Z")));
+        site.write(&format!("{index}.csv"), &format!("ts,feeder,kw\n{}", String::from_iter(rows)));
+        site.ok(&format!("load --cluster c --table r {index}.csv"));
+    };
+    let is_held = |site: &Site| {
+        let list = site.command("warning list --cluster c --json").output().unwrap().stdout;
+        let list: serde_json::Value = serde_json::from_slice(&list).unwrap_or_default();
+        let is_own = |it: &serde_json::Value| it["key"] == "F1" && it["since"] == time(0) && it["unknown"].is_string();
+        list["island"] == false && list["firing"].as_array().is_some_and(|all| all.iter().any(is_own))
+    };
+    site.write("r.sql", "CREATE TABLE r (ts TIMESTAMP, feeder VARCHAR, kw BIGINT)");
+    site.write("over.sql", "SELECT feeder, sum(kw) > 10 AS is_over, count(kw) AS n, 2 AS due FROM r GROUP BY 1");
+    site.ok("table create --cluster c --schema r.sql");
+    let options = "--key feeder --count n --expected due --alert feeder --when is_over --stale-after 86400";
+    site.ok(&format!("schedule set --cluster c --name over --sql over.sql --from {} {options}", time(0)));
+    grid.take_images_of_voters();
+    load(0, &[1, 19]);
+    eventually("it fires", || site.ok("warning list --cluster c").contains("FIRING over F1"));
+    load(1, &[1]);
+    eventually("it is held", || is_held(site));
+    // This returns once every box has heard the log.
+    site.ok("warning set-receiver --cluster c --name room --url mqtt://127.0.0.1:1/site");
+    grid.recover_from_images();
+    load(2, &[1]);
+    eventually("the recovered grid holds it", || is_held(site));
+
+    let (new, place) = (Site::new(), site.path("copy").display().to_string());
+    site.ok(&format!("backup --cluster c --to {place} --plain --accept-loss"));
+    new.ok("cluster up --cluster c --nodes-per-segment 3 --threads 1");
+    new.ok(&format!("restore --cluster c --from {place}"));
+    eventually("the restored grid holds it", || is_held(&new));
+}

@@ -8,8 +8,21 @@ use xorcast_node::api::{Feed, Gap, Table};
 use super::about;
 use crate::client::Client;
 
-const ADVICE: &str = " Have the collector send what is missing, or give it up with `xorcast table declare-lost`. \
-    A file that was refused needs `xorcast table dismiss`, and a wrong one `xorcast table withdraw`";
+const SILENCE_ADVICE: &str =
+    " Have the collector send what is missing, or give it up with `xorcast table declare-lost`";
+/// By words of the reason. `declare-lost` mends neither.
+const FILE_ADVICE: [(&str, &str); 2] = [
+    (
+        "has not delivered",
+        " Put the file into its spool again. If it is lost, run `xorcast table withdraw --file`, or if it was refused, \
+         `xorcast table dismiss`",
+    ),
+    (
+        "no receipt names",
+        " Have the collector send a further receipt. If it cannot, run `xorcast table dismiss --keep-rows --file`, or \
+         `xorcast table withdraw --file` if the file is wrong",
+    ),
+];
 const AWAY_ADVICE: &str = " Their boxes are down or cut off. Bring those back, and the results become final by themselves. \
     Only for a box that is gone for good, run `xorcast table stop-feeding`";
 
@@ -60,11 +73,15 @@ fn troubles<'a>(table: &str, feed: &'a Feed) -> Vec<(Cause<'a>, String)> {
         let (cause, advice) = match gap.is_box_away {
             _ if is_question(gap) => (Cause::Files(reason), ""),
             true => (Cause::BoxIsAway, AWAY_ADVICE),
-            false => (Cause::Gap(reason.split('"').next().unwrap_or(reason)), ADVICE),
+            false => (Cause::Gap(reason.split('"').next().unwrap_or(reason)), advice_on(reason)),
         };
         (cause, format!("{reason} for window {from} of table {table}. `xorcast table feeds` lists them all.{advice}"))
     };
     [false, true].into_iter().filter_map(newest).map(describe).collect()
+}
+
+fn advice_on(reason: &str) -> &'static str {
+    FILE_ADVICE.iter().find(|it| reason.contains(it.0)).map_or(SILENCE_ADVICE, |it| it.1)
 }
 
 #[test]
@@ -72,11 +89,16 @@ fn sources_that_wait_for_absent_boxes_share_one_line_which_gives_nothing_up() {
     let feed = |node: u32| {
         let gap = serde_json::json!({
             "from": format!("2027-01-05T10:{node}Z"), "to": "", "is_initial": false, "files_in_doubt": [],
-            "reason": format!("has not delivered \"{node}.csv\""), "is_box_away": node < 40,
+            "is_box_away": node < 40,
+            "reason": match node {
+                40 => "has sent no receipt".to_owned(),
+                41 => "has delivered a file that no receipt names".to_owned(),
+                _ => format!("has not delivered \"{node}.csv\""),
+            },
         });
         serde_json::json!({ "node": format!("n{node}"), "source": ".", "is_stopped": false, "is_undecided": false, "gaps": [gap] })
     };
     let feeds: Vec<Feed> = serde_json::from_value((15..45).map(feed).collect()).unwrap();
     let gives_up = Vec::from_iter(findings_of("t", &feeds).iter().map(|it| it.contains("declare-lost")));
-    assert_eq!(gives_up, [false, true]);
+    assert_eq!(gives_up, [false, false, false, true]);
 }
