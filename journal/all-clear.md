@@ -1,5 +1,7 @@
 # An all-clear needs everything that its answer rests on
 
+0.9.0 has [replaced this design](stated-all-clear.md).
+
 ## The problem
 
 An independent tester (a model) found five false all-clears, one after another. Each was an input that nobody had looked at: last week's load, the weather, a rating, a second table, a late file.

@@ -47,3 +47,19 @@ The bound is three times the error of the fit. It was passed by 0.5% of the load
 
 A CTE is worked out again for each use. With the fits as a `GROUP BY` that is joined back, and the coming quarters from a `DISTINCT`, the query had five stages.
 The fit as a window function leaves three, and `unnest` for the coming quarters leaves two. The bytes are the same, and a reference run of 15 feeders takes 2.7 CPU-seconds for 3.7, in a build at `opt-level` 1.
+
+## Outliers and the range of a fit
+
+A glitch stayed in the fit's error for four weeks, and after an outage the weight of a day's mean carried forecasts to 20 times the highest load.
+An earlier quarter is now a gap if it is over three times the 99th percentile, or under a hundredth of the 25th. The median would not do, as it is near 0 for wind and sun.
+The day's mean is held to its range in the examples, and the result to theirs, widened by a tenth on either side.
+
+The SQL was run from 384 origins with four weeks of history, on ten series of OpenSTEF and six of ETT, each scaled to a mean size of 100. These are the mean absolute errors. The last column is for ten generated feeders after twelve hours of zeros.
+
+| | 15 min | 1 h | 4 h | 24 h | All 96 | Over the bound | After an outage |
+|---|---|---|---|---|---|---|---|
+| Before | 8.49 | 17.82 | 28.75 | 33.70 | 31.16 | 1.34% | 61 to 2,059 |
+| Only glitches left out, and ranges widened by half | 8.49 | 17.82 | 28.75 | 33.70 | 31.16 | 1.34% | 21 to 149 |
+| **Outages left out too, and the narrow ranges** | 8.54 | 17.85 | 28.75 | 33.44 | 31.09 | 1.33% | 1 |
+
+The rise at 15 minutes is one standard error. The wrong guess was that ranges would be enough: the forecast then ran to their edge and stayed there. A long dip that is not near 0 still does that.

@@ -49,16 +49,18 @@ SQL = {
     "topo": "CREATE TABLE topo (tx VARCHAR, feeder VARCHAR, valid_from TIMESTAMP, valid_to TIMESTAMP) WITH (lookup = true)",
     "ratings": "CREATE TABLE ratings (feeder VARCHAR, rating_kw DOUBLE) WITH (lookup = true)",
     "weather": "CREATE TABLE weather (ts TIMESTAMP, issued INTEGER, temp DOUBLE, PRIMARY KEY (ts)) WITH (window_seconds = 60)",
-    "_load": """SELECT feeder, sum(kw) AS kw, sum(n) AS readings FROM (
-        SELECT feeder, avg(kw) AS kw, count(kw) AS n FROM readings JOIN meters USING (meter_id) JOIN topo USING (tx)
-        WHERE ts >= valid_from AND ts < valid_to GROUP BY feeder, meter_id) GROUP BY 1""",
+    "_load": """SELECT feeder, sum(kw) AS kw, count(kw) AS meters, count(*) AS due FROM meters JOIN topo USING (tx)
+        LEFT JOIN (SELECT meter_id, avg(kw) AS kw FROM readings GROUP BY 1) USING (meter_id)
+        WHERE window_start() >= valid_from AND window_start() < valid_to GROUP BY 1""",
     "forecast": f"""WITH past AS (SELECT feeder, window_start + INTERVAL '{WEEK} minutes' AS t, kw FROM results.load),
         rise AS (SELECT feeder, avg(l.kw - past.kw) AS kw FROM results.load l JOIN past USING (feeder)
                  WHERE t = window_start AND window_start > window_start() - INTERVAL '{TREND} minutes' GROUP BY 1)
         SELECT feeder, t AS for_time, past.kw + rise.kw - 0.3 * (w.temp - old.temp) AS kw FROM past JOIN rise USING (feeder)
         JOIN weather w ON w.ts = t JOIN weather old ON old.ts = t - INTERVAL '{WEEK} minutes'
         WHERE t > window_start() AND t <= window_start() + INTERVAL '{STEPS} minutes'""",
-    "overload": "SELECT feeder, max(kw) AS peak_kw FROM results.forecast JOIN ratings USING (feeder) WHERE kw > rating_kw GROUP BY 1",
+    "overload": f"""SELECT feeder, max(kw) AS peak_kw,
+        CASE WHEN bool_or(kw > rating_kw) THEN true WHEN count(kw > rating_kw) = {STEPS} THEN false END AS is_over
+        FROM results.forecast JOIN ratings USING (feeder) GROUP BY 1""",
 }
 HTTP = requests.Session()
 HTTP.trust_env = False
@@ -239,14 +241,17 @@ def main(cleanup: ExitStack) -> None:
     for segment in range(ARGS.segments):
         threading.Thread(target=stream, args=(segment, start), daemon=True).start()
     xorcast(
-        f"schedule set --name load --sql _load.sql --key feeder --count readings --lookback 0 --from {iso(first * WINDOW_S)}"
+        f"schedule set --name load --sql _load.sql --key feeder --count meters --expected due"
+        f" --handles-gaps meters --handles-gaps topo --lookback 0 --from {iso(first * WINDOW_S)}"
     )
     while count_results() < max(now(), start + 1) - first:
         time.sleep(10)
-    reach = f"--lookback {(WEEK + TREND) * WINDOW_S} --lookahead {STEPS * WINDOW_S} --forecasts"
+    reach = f"--lookback {(WEEK + TREND) * WINDOW_S} --lookahead {STEPS * WINDOW_S} --forecasts --handles-gaps weather"
     print(xorcast(f"schedule set --name forecast --sql forecast.sql {reach}"), end="")
     print(
-        xorcast("schedule set --name overload --sql overload.sql --alert feeder"),
+        xorcast(
+            "schedule set --name overload --sql overload.sql --alert feeder --when is_over --handles-gaps ratings"
+        ),
         end="",
     )
     xorcast(f"warning set-receiver --name room --url http://{ALERTMANAGER}")

@@ -1,18 +1,23 @@
 -- Each feeder's load in each of the next 96 quarter hours, and a bound that about one load in 100 exceeds.
--- It reads the schedule `quarters` (quarter_load.sql). Schedule it as `forecast`, with --lookback 2419200.
+-- It reads the schedule `quarters` (quarter_load.sql). Schedule it as `forecast`, with --lookback 2419200 and
+-- --handles-gaps results.quarters: where the history lacks too much, the bound is NULL.
 -- Each run fits a ridge regression for each feeder and each band of lead times. Times count in quarter hours, as n.
 WITH judged AS (
-  SELECT feeder_id, epoch(window_start)::BIGINT // 900 AS n, kw::DOUBLE AS kw,
-         coalesce(missing_share, greatest(0, 1 - readings / nullif(median(readings) OVER (PARTITION BY feeder_id), 0))) AS lack,
+  -- A quarter that lacks over a tenth of its meters would pass for a light load, so it is a gap.
+  SELECT feeder_id, epoch(window_start)::BIGINT // 900 AS n, CASE WHEN meters >= 0.9 * due THEN full_kw::DOUBLE END AS kw,
          CASE WHEN window_start = max(window_start) OVER (PARTITION BY feeder_id) THEN 96 ELSE 0 END AS last_step
   FROM results.quarters),
 -- Each feeder's last row also gives the quarters to come, which have no kw.
-stepped AS (SELECT feeder_id, n, kw, lack, unnest(generate_series(0, last_step)) AS step FROM judged),
--- A quarter that lacks readings would pass for a light load. It is scaled up, or else it is a gap.
+stepped AS (
+  SELECT feeder_id, n, kw, unnest(generate_series(0, last_step)) AS step
+  FROM (SELECT *, quantile_cont(abs(kw), 0.25) OVER own AS low_kw, quantile_cont(abs(kw), 0.99) OVER own AS high_kw
+        FROM judged WINDOW own AS (PARTITION BY feeder_id))
+  -- A glitch or an outage would mislead the fit for weeks. Only the newest quarter may be the start of something lasting.
+  WHERE last_step > 0 OR abs(kw) BETWEEN low_kw / 100 AND 3 * high_kw),
 quarters AS (
   SELECT feeder_id, CASE WHEN step = 0 THEN n ELSE epoch(window_start())::BIGINT // 900 + step END AS n,
-         CASE WHEN step = 0 THEN kw / (1 - lack) END AS kw
-  FROM stepped WHERE step > 0 OR (lack <= 0.1 AND kw IS NOT NULL)),
+         CASE WHEN step = 0 THEN kw END AS kw
+  FROM stepped WHERE step > 0 OR kw IS NOT NULL),
 seen AS (
   SELECT feeder_id, n, kw,
          lag(kw) OVER same_time AS yesterday,
@@ -40,14 +45,23 @@ cases AS (
           o.kw, 2 * o.half_hour - o.kw, o.one_hour, o.four_hours, o.one_day, o.yesterday, coalesce(o.usual, o.yesterday),
           sin(t.angle), cos(t.angle), sin(2 * t.angle), cos(2 * t.angle), sin(3 * t.angle), cos(3 * t.angle)] AS inputs
   FROM targets t LEFT JOIN seen o ON o.feeder_id = t.feeder_id AND o.n = t.origin),
+examples AS (SELECT *, kw + inputs[1] + inputs[9] IS NOT NULL AS is_example FROM cases),
 fits AS (
-  SELECT *, regr_ridge(kw, inputs, 0.002) OVER own AS fit, count(kw + inputs[1] + inputs[9]) OVER own AS examples
-  FROM cases WINDOW own AS (PARTITION BY feeder_id, band)),
+  SELECT *, regr_ridge(kw, inputs, 0.002) OVER own AS fit, count(*) FILTER (WHERE is_example) OVER own AS examples,
+         min(kw) OVER own AS least_kw, max(kw) OVER own AS most_kw,
+         min(inputs[8]) FILTER (WHERE is_example) OVER own AS least_day, max(inputs[8]) FILTER (WHERE is_example) OVER own AS most_day
+  FROM examples WINDOW own AS (PARTITION BY feeder_id, band)),
+-- A day's mean varies little, so it may have a large weight. A fit is used only within the range of its examples.
+ranged AS (
+  SELECT *, fit.intercept + inner_product(fit.weights, inputs)
+            + fit.weights[8] * (least(greatest(inputs[8], least_day), most_day) - inputs[8]) AS fit_kw
+  FROM fits WHERE kw IS NULL),
 -- With less than two days of examples, a fit would know too little of its own error.
 fitted AS (
   SELECT feeder_id, n, usual, yesterday, fit.error AS error,
-         CASE WHEN is_recent AND examples >= 192 THEN fit.intercept + inner_product(fit.weights, inputs) END AS kw
-  FROM fits WHERE kw IS NULL)
+         CASE WHEN is_recent AND examples >= 192 AND fit_kw IS NOT NULL
+              THEN least(greatest(fit_kw, 1.1 * least_kw - 0.1 * most_kw), 1.1 * most_kw - 0.1 * least_kw) END AS kw
+  FROM ranged)
 -- Without a fit, the load of earlier days stands in. That has no bound, and nor has a kind of day that was never seen.
 SELECT feeder_id, TIMESTAMP '1970-01-01' + n * INTERVAL '15 minutes' AS for_time,
        round(coalesce(kw, usual, yesterday), 3) AS kw,

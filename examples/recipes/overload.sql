@@ -1,13 +1,15 @@
 -- Whether each feeder is over its rating, or may be within a day. It reads `quarters`, `forecast` and ratings_schema.sql.
--- Schedule it with --alert feeder_id --when is_over --lookback 0.
--- is_over is NULL where a bound or the rating is missing, so that a warning is not cleared. Export counts as load.
+-- Schedule it with --alert feeder_id --when is_over --lookback 0 --handles-gaps ratings. Export counts as load.
+-- is_over is NULL where a bound or the rating is missing, or where the silent meters could take the load over the rating.
 WITH loads AS (
-  SELECT feeder_id, window_start AS t, abs(kw) AS worst_kw, true AS is_bounded FROM results.quarters
+  SELECT feeder_id, window_start AS t, greatest(abs(kw), abs(full_kw)) AS worst_kw, true AS is_bounded,
+         silent_kw - greatest(0, abs(full_kw) - abs(kw)) AS allowance_kw
+  FROM results.quarters
   UNION ALL
-  SELECT feeder_id, for_time, abs(kw) + coalesce(upper_kw - kw, 0), upper_kw IS NOT NULL FROM results.forecast)
+  SELECT feeder_id, for_time, abs(kw) + coalesce(upper_kw - kw, 0), upper_kw IS NOT NULL, NULL FROM results.forecast)
 SELECT feeder_id,
        CASE WHEN max(worst_kw) > rating_kw THEN true
-            WHEN max(worst_kw) <= rating_kw AND bool_and(is_bounded) AND count(worst_kw) > 96 THEN false END AS is_over,
+            WHEN max(worst_kw) + max(allowance_kw) <= rating_kw AND bool_and(is_bounded) AND count(worst_kw) > 96 THEN false END AS is_over,
        min(t) FILTER (WHERE worst_kw > rating_kw) AS first_over,
        round(max(worst_kw), 3) AS worst_kw,
        rating_kw

@@ -15,7 +15,7 @@ const example = (/** @type {string} */ name) => fileURLToPath(new URL(`../../exa
 test("warnings come first, as text, and go with the token", async (t) => {
   const window = windowBack(1);
   write("t.sql", "CREATE TABLE t (circuit VARCHAR, ts TIMESTAMP, kw DECIMAL(9,3))");
-  write("hot.sql", "SELECT circuit, max(kw) > 100 AS is_over, max(kw) AS kw, count(kw) AS n FROM t GROUP BY 1");
+  write("hot.sql", "SELECT circuit, max(kw) > 100 AS is_over, max(kw) AS kw, count(kw) AS n, 1 AS due FROM t GROUP BY 1");
   xorcast("cluster up --segments 1 --nodes-per-segment 3");
   xorcast("table create --schema t.sql");
   const page = await open(t);
@@ -23,9 +23,9 @@ test("warnings come first, as text, and go with the token", async (t) => {
   assert.equal(await page.locator("#warnings").isVisible(), false);
 
   deliver("n001/t", window, readings(window, [["<b>Mill</b>", "400"], ["quiet", "1"]]));
-  xorcast(`schedule set --name hot --sql hot.sql --from ${window} --key circuit --count n --alert circuit --when is_over --stale-after 9000`);
+  xorcast(`schedule set --name hot --sql hot.sql --from ${window} --key circuit --count n --expected due --alert circuit --when is_over --stale-after 9000`);
   await page.getByRole("heading", { name: "1 warning" }).waitFor();
-  assert.deepEqual((await page.locator("#firing td").allInnerTexts()).slice(0, 4), ["<b>Mill</b>", "hot", window, "kw = 400.000, n = 1"]);
+  assert.deepEqual((await page.locator("#firing td").allInnerTexts()).slice(0, 4), ["<b>Mill</b>", "hot", window, "due = 1, kw = 400.000, n = 1"]);
   const [warnings, main] = [await page.locator("#warnings").boundingBox(), await page.locator("main").boundingBox()];
   assert.ok(warnings && main && warnings.y < main.y);
 
@@ -111,15 +111,16 @@ test("the shipped recipes warn of tomorrow's peak, and the warning leads to the 
   });
   write("history.csv", ["ts,meter_id,feeder_id,rev,kw,kvar,volts", ...rows, ""].join("\n"));
   write("ratings.csv", "feeder_id,rating_kw\nMill,140\nquiet,140\n");
+  write("meters.csv", "meter_id,feeder_id,readings_due,peak_kw\nM1,Mill,1,200\nM2,quiet,1,100\n");
   const last = rows[0]?.split(",")[0];
   xorcast("schedule remove --name hot");
-  for (const name of ["schema", "recipes/ratings_schema"]) xorcast("table create --schema", example(name));
+  for (const name of ["schema", "recipes/ratings_schema", "recipes/meters_schema"]) xorcast("table create --schema", example(name));
   xorcast("load --table readings history.csv");
-  xorcast("ingest --node n000 --table ratings ratings.csv");
-  xorcast(`schedule set --name quarters --key feeder_id --count readings --from ${rows.at(-1)?.split(",")[0]} --sql`, example("recipes/quarter_load"));
+  for (const name of ["ratings", "meters"]) xorcast(`ingest --node n000 --table ${name} ${name}.csv`);
+  xorcast(`schedule set --name quarters --key feeder_id --count meters --expected due --lookback 0 --handles-gaps meters --from ${rows.at(-1)?.split(",")[0]} --sql`, example("recipes/quarter_load"));
   await eventually(async () => assert.match(xorcast("sql --provisional", "SELECT count(*) FROM results.quarters"), /^1344$/m));
-  xorcast(`schedule set --name forecast --lookback 2419200 --from ${last} --sql`, example("recipes/forecast"));
-  xorcast(`schedule set --name overload --alert feeder_id --when is_over --lookback 0 --stale-after 9000 --from ${last} --sql`, example("recipes/overload"));
+  xorcast(`schedule set --name forecast --lookback 2419200 --handles-gaps results.quarters --from ${last} --sql`, example("recipes/forecast"));
+  xorcast(`schedule set --name overload --alert feeder_id --when is_over --lookback 0 --handles-gaps ratings --stale-after 9000 --from ${last} --sql`, example("recipes/overload"));
 
   const page = await open(t);
   await page.getByRole("heading", { name: "1 warning" }).waitFor();

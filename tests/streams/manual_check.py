@@ -43,8 +43,7 @@ class Manual(unittest.TestCase):
         grafana = f'psql "postgresql://me@$PG/provisional" --csv <<SQL\n{panel}SQL\n'
         printed = run("".join(steps) + console + grafana + stop)
         provisional, final, answers = blocks(page, "csv")
-        # The island's missing shares depend on which results it had heard of.
-        island = "feeder,readings,peak_kw,missing_share\nF2,1,9.9,"
+        island = "feeder,readings,due,peak_kw,missing_share\nF1,0,2,,1\nF2,1,2,9.9,0.5"
         self.assertIn(island, page)
         for shown in [provisional, final, island, answers, "<title>xorcast"]:
             self.assertIn(shown, printed)

@@ -48,28 +48,30 @@ FINE, OVER, SHORT = [1, 1], [9, 9], [1]
 SQL = {
     "readings": "CREATE TABLE readings (feeder VARCHAR, meter INTEGER, ts TIMESTAMP, kw INTEGER)"
     f" WITH (window_seconds = {WINDOW_S}, sources = 'announced')",
-    "load": "SELECT feeder, sum(kw) AS kw, count(kw) AS n FROM readings GROUP BY 1",
+    "load": "SELECT feeder, sum(kw) AS kw, count(kw) AS n, 2 AS due FROM readings GROUP BY 1",
     "forecast": "SELECT feeder, kw + 1 AS kw FROM results.load",
-    "overload": "SELECT feeder, kw AS peak_kw FROM results.forecast WHERE kw > 10",
+    "overload": "SELECT feeder, kw AS peak_kw, kw > 10 AS is_over FROM results.forecast",
     "weather": f"CREATE TABLE weather (ts TIMESTAMP, temp INTEGER) WITH (window_seconds = {WINDOW_S})",
     "wind": f"CREATE TABLE wind (ts TIMESTAMP, kw INTEGER) WITH (window_seconds = {WINDOW_S})",
     "net": "SELECT feeder, l.kw - w.kw AS kw FROM results.load l, wind w WHERE ts = window_end()",
-    "net_overload": "SELECT feeder, kw FROM results.net WHERE kw > 10",
+    "net_overload": "SELECT feeder, kw > 10 AS is_over FROM results.net",
     "ratings": "CREATE TABLE ratings (feeder VARCHAR, kw INTEGER) WITH (lookup = true)",
     "outlook": "SELECT feeder, max(l.kw) AS peak, max(CAST(l.kw = 3 AS INTEGER)) AS has_had_3, max(r.kw) AS rating, max(temp) AS temp"
     " FROM results.load l JOIN ratings r USING (feeder), weather WHERE ts = window_end() GROUP BY 1",
     "solar": f"CREATE TABLE solar (ts TIMESTAMP, kw INTEGER) WITH (window_seconds = {WINDOW_S})",
-    "recent": "SELECT feeder, min(kw) AS kw FROM results.load GROUP BY 1 HAVING min(kw) > 10",
-    "sifted": "SELECT feeder, min(kw) AS kw FROM results.load WHERE missing_share < 0.6 GROUP BY 1 HAVING min(kw) > 10",
-    "risen": "SELECT feeder FROM results.load WHERE missing_share < 0.2 GROUP BY 1 HAVING min(kw) = 2 AND sum(CAST(kw = 30 AS INTEGER)) > 3",
+    "recent": "SELECT feeder, min(kw) > 10 AS is_over FROM results.load GROUP BY 1",
+    "sifted": "SELECT feeder, max(kw) > 10 AS is_over FROM results.load WHERE missing_share = 0 GROUP BY 1",
+    "risen": "SELECT feeder, min(kw) = 2 AND sum(CAST(kw = 30 AS INTEGER)) > 3 AS is_over FROM results.load WHERE missing_share < 0.2 GROUP BY 1",
     "stations": "CREATE TABLE stations (ts TIMESTAMP, name VARCHAR, temp INTEGER, PRIMARY KEY (name, ts))"
     f" WITH (window_seconds = {WINDOW_S})",
-    "pooled": "SELECT feeder, max(kw + temp) AS kw FROM results.load, stations WHERE ts = window_end() GROUP BY 1 HAVING max(kw + temp) > 10",
-    "tolerant": "SELECT feeder, sum(kw) > 7 AS is_over, sum(kw) AS n FROM readings GROUP BY 1",
-    "recalled": "SELECT feeder FROM results.load WHERE coalesce(missing_share, 0) < 0.2 GROUP BY 1 HAVING bool_or(kw = 555)",
-    "both": "SELECT feeder, sum(kw) + coalesce((SELECT sum(kw) FROM solar), 0) > 10 AS is_over, count(kw) AS n FROM readings GROUP BY 1",
-    "direct": "SELECT feeder, sum(kw) > 10 AS is_over, count(kw) AS n FROM readings GROUP BY 1",
+    "pooled": "SELECT feeder, CASE WHEN max(kw + temp) > 10 THEN true WHEN count(temp) = 2 THEN false END AS is_over"
+    " FROM results.load, stations WHERE ts = window_end() GROUP BY 1",
+    "tolerant": "SELECT 'all' AS feeder, max(kw) > 7 AS is_over, count(kw) AS n, 6 AS due FROM readings GROUP BY 1",
+    "recalled": "SELECT feeder, bool_or(kw = 555) AS is_over FROM results.load GROUP BY 1",
+    "both": "SELECT feeder, sum(kw) + coalesce((SELECT sum(kw) FROM solar), 0) > 10 AS is_over, count(kw) AS n, 2 AS due FROM readings GROUP BY 1",
+    "direct": "SELECT feeder, sum(kw) > 10 AS is_over, count(kw) AS n, 2 AS due FROM readings GROUP BY 1",
 }
+COUNTED = "--key feeder --count n --expected due"
 ALERTS = ["overload", "direct"]
 HTTP = requests.Session()
 HTTP.trust_env = False
@@ -276,13 +278,11 @@ def setUpModule() -> None:
         spools[feeder].mkdir(exist_ok=True)
     threading.Thread(target=collect, daemon=True).start()
     unittest.addModuleCleanup(has_ended.set)
-    xorcast("schedule set --name load --sql load.sql --key feeder --count n --grace 1")
+    xorcast(f"schedule set --name load --sql load.sql {COUNTED} --grace 1")
     xorcast("schedule set --name forecast --sql forecast.sql --grace 1")
-    options = "--alert feeder --grace 1 --stale-after 40"
+    options = "--alert feeder --when is_over --grace 1 --stale-after 40"
     xorcast(f"schedule set --name overload --sql overload.sql {options}")
-    xorcast(
-        f"schedule set --name direct --sql direct.sql {options} --when is_over --key feeder --count n"
-    )
+    xorcast(f"schedule set --name direct --sql direct.sql {options} {COUNTED}")
     xorcast(f"warning set-receiver --name room --url {ALERTMANAGER} --label site=1")
     xorcast("warning set-receiver --name scada --url mqtt://grid@127.0.0.1/site/1")
     let_windows_pass(2)
@@ -426,11 +426,6 @@ class Warnings(unittest.TestCase):
         where = f"WHERE feeder = '{NORTH}' AND window_start = '{iso(old)}'"
         both = f"SELECT f.kw, r.kw FROM first.load f JOIN results.load r USING (feeder, window_start) {where}"
         self.assertEqual(xorcast("sql --provisional", both).split()[-1], "2,52")
-        # That window had one reading more than any other.
-        for name in ["load", "direct"]:
-            xorcast(
-                f"schedule accept-counts --name {name} --from {iso(old + WINDOW_S)}"
-            )
         let_windows_pass(1)
         self.assert_changes(NORTH)
 
@@ -573,11 +568,11 @@ class Warnings(unittest.TestCase):
         (ROOT / "wind.csv").rename(spools[NORTH].with_name("wind") / "wind.csv")
         eventually(lambda: iso(now + 590)[:16] in xorcast("table windows --table wind"))
         xorcast(
-            f"schedule set --name net --sql net.sql --lookback 0 --lookahead {WINDOW_S} --forecasts --grace 1"
+            f"schedule set --name net --sql net.sql --lookback 0 --lookahead {WINDOW_S} --forecasts --handles-gaps wind --grace 1"
         )
         self.addCleanup(xorcast, "schedule remove --name net")
         xorcast(
-            "schedule set --name net_overload --sql net_overload.sql --alert feeder --stale-after 600"
+            "schedule set --name net_overload --sql net_overload.sql --alert feeder --when is_over --stale-after 600"
         )
         self.addCleanup(xorcast, "schedule remove --name net_overload")
         for box in range(0, 9, 3):
@@ -601,17 +596,11 @@ class Warnings(unittest.TestCase):
         (ROOT / "solar.csv").write_text("ts,kw\n" + rows)
         xorcast("load --table solar solar.csv")
         for name, options in [
-            ("recent", f"--lookback {2 * WINDOW_S}"),
-            ("sifted", f"--lookback {6 * WINDOW_S}"),
-            (
-                "both",
-                "--lookback 0 --lookahead 0 --when is_over --key feeder --count n",
-            ),
+            ("recent", f"--lookback {2 * WINDOW_S} --handles-gaps="),
+            ("sifted", f"--lookback {2 * WINDOW_S} --handles-gaps results.load"),
+            ("both", f"--lookback 0 --lookahead 0 {COUNTED}"),
         ]:
-            xorcast(
-                f"schedule set --name {name} --sql {name}.sql --alert feeder --grace 1 --stale-after 600 {options}"
-            )
-            self.addCleanup(xorcast, f"schedule remove --name {name}")
+            self.set_alert(name, options)
         loads[own] = OVER
         raised = {("recent", own), ("sifted", own), ("both", own)}
         eventually(lambda: raised <= set(at_alertmanager()))
@@ -630,13 +619,12 @@ class Warnings(unittest.TestCase):
         eventually(lambda: says("recent", "lacks 50.00%"))
         loads[own] = FINE
         eventually(lambda: says("recent", "looks back on"))
-        eventually(lambda: at_alertmanager() == [("both", own), ("sifted", own)])
-        self.assertTrue(says("sifted", "reads missing_share"))
-        self.assertTrue(says("both", "may lack input"))
+        eventually(lambda: at_alertmanager() == [("both", own)])
+        self.assertTrue(says("both", "may lack rows"))
 
     def set_alert(self, name: str, options: str) -> None:
         xorcast(
-            f"schedule set --name {name} --sql {name}.sql --alert feeder --grace 1 --stale-after 600 {options}"
+            f"schedule set --name {name} --sql {name}.sql --alert feeder --when is_over --grace 1 --stale-after 600 {options}"
         )
         self.addCleanup(xorcast, f"schedule remove --name {name}")
 
@@ -647,7 +635,9 @@ class Warnings(unittest.TestCase):
     def test_an_island_raises_a_warning_from_history_that_is_sifted(self) -> None:
         own = WEST if leader() < 6 else NORTH
         self.addCleanup(xorcast, f"warning dismiss --name risen --key {own}")
-        self.set_alert("risen", f"--lookback {40 * WINDOW_S}")
+        self.set_alert(
+            "risen", f"--lookback {40 * WINDOW_S} --handles-gaps results.load"
+        )
         # The alert must keep the grid's whole results, drop its short ones, and keep the island's own.
         for kws, windows in [(FINE, 2), (SHORT, 4)]:
             loads[own] = kws
@@ -656,16 +646,19 @@ class Warnings(unittest.TestCase):
         loads[own] = [15, 15]
         eventually(lambda: ("risen", own) in at_alertmanager())
 
-    def test_an_island_misses_a_station_of_which_it_has_no_row(self) -> None:
+    def test_an_island_holds_a_key_for_which_a_station_has_no_row(self) -> None:
         own = WEST if leader() < 6 else NORTH
         now = int(time.time()) // WINDOW_S * WINDOW_S
-        times = range(now - 1500, now + 600, WINDOW_S)
+        times = range(now - 20, now + 600, WINDOW_S)
         rows = "".join(f"{iso(it)},mild,0\n" for it in times)
         (ROOT / "stations.csv").write_text(
             f"ts,name,temp\n{iso(times[0])},hot,20\n{rows}"
         )
         xorcast("load --table stations stations.csv")
-        self.set_alert("pooled", f"--lookback 0 --lookahead {WINDOW_S} --forecasts")
+        self.set_alert(
+            "pooled",
+            f"--lookback 0 --lookahead {WINDOW_S} --forecasts --handles-gaps stations",
+        )
         loads[own] = OVER
         eventually(lambda: ("pooled", own) in at_alertmanager())
         time.sleep(2 * WINDOW_S)
@@ -676,28 +669,36 @@ class Warnings(unittest.TestCase):
             found = listed(f"--node {node(FEEDERS[own])['name']}")
             self.assertIn(("pooled", own), at_alertmanager())
             return found["island"] and any(
-                "series hot" in (it["unknown"] or "") for it in found["firing"]
+                "neither true nor false" in (it["unknown"] or "")
+                for it in found["firing"]
             )
 
         eventually(is_held)
         eventually(lambda: at_alertmanager() == [("pooled", own)])
 
-    def test_an_island_clears_nothing_by_a_share_that_may_be_too_low(self) -> None:
+    def test_neither_side_of_a_cut_excuses_what_the_other_may_have(self) -> None:
         own = WEST if leader() < 6 else NORTH
-        options = "--when is_over --key feeder --count n --max-missing 0.5"
-        loads[own] = OVER
-        self.set_alert("tolerant", options)
-        eventually(lambda: ("tolerant", own) in at_alertmanager())
-        # The load stands for the count: 18, then 8 by new SQL, then 6. That lacks a quarter of 8, and two thirds of 18.
-        loads[own] = [4, 4]
-        time.sleep(3 * WINDOW_S)
-        (ROOT / "sorted.sql").write_text(SQL["tolerant"] + " ORDER BY 1")
-        xorcast(f"schedule set --name tolerant --sql sorted.sql --grace 1 {options}")
-        time.sleep(3 * WINDOW_S)
-        self.isolate(own)
-        loads[own] = [3, 3]
-        let_island_judge(node(FEEDERS[own])["name"], "tolerant", 5)
-        self.assertEqual(at_alertmanager(), [("tolerant", own)])
+        self.addCleanup(xorcast, "warning dismiss --name tolerant --key all")
+        # One key has the meters of all three segments. Either side lacks less of it than it may.
+        self.set_alert("tolerant", f"{COUNTED} --max-missing 0.7")
+        box = node(FEEDERS[own])["name"]
+        for high in [SOUTH, own]:
+            loads[high] = OVER
+            eventually(lambda: ("tolerant", "all") in at_alertmanager())
+            time.sleep(WINDOW_S)
+            self.isolate(own)
+            let_island_judge(box, "tolerant", 4)
+            xorcast(f"cluster fault rejoin {FEEDERS[own] // 3}")
+            own_notices = [it for it in notices if it["labels"].get("key") == "all"]
+            self.assertEqual([it["status"] for it in own_notices], ["firing"])
+            loads[high] = FINE
+            eventually(
+                lambda: any(
+                    it["labels"].get("key") == "all" and it["status"] == "resolved"
+                    for it in notices
+                )
+            )
+            notices.clear()
 
     def test_an_island_borrows_history_that_a_box_lacks_or_else_clears_nothing(
         self,
@@ -708,7 +709,7 @@ class Warnings(unittest.TestCase):
         xorcast(
             f"schedule backfill --name load --from {iso(old)} --to {iso(old + WINDOW_S)}"
         )
-        self.set_alert("recalled", "--lookback 1400")
+        self.set_alert("recalled", "--lookback 1400 --handles-gaps results.load")
         last, middle, first = (node(FEEDERS[own] - it) for it in range(3))
 
         def pages(*boxes: Any) -> list[Path]:

@@ -76,6 +76,11 @@ impl Gaps {
         LeftOut { segments: &self.left_out, files: self.left_out_files.get(table) }
     }
 
+    /// Whether `shortfalls` may have been cut short.
+    pub fn may_have_unlisted_shortfalls(&self) -> bool {
+        self.shortfalls.iter().map(|it| it.sources.len()).sum::<usize>() >= SHORTFALLS_MAX
+    }
+
     pub fn leaves_out_files(&self) -> bool {
         !self.left_out.is_empty() || !self.left_out_files.is_empty()
     }

@@ -2,7 +2,6 @@
 //! never comes to look whole. The log has no counts, so the leader examines each result and says which to keep. Where that
 //! would take too many, it stores the counts of the rest.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use minicbor::{Decode, Encode};
@@ -176,16 +175,6 @@ impl State {
     pub fn unexamined_schedules(&self) -> Vec<String> {
         let is_behind = |it: &Series| it.normal.as_ref().map_or(0, |it| it.examined_to) < it.feed_entries;
         self.schedules.keys().filter(|name| self.judged_series(name).is_some_and(is_behind)).cloned().collect()
-    }
-
-    /// The schedules whose examination is too far behind for any share of 0, and the precedents that have ended. When these
-    /// change, a result's shares may be known that were not.
-    pub fn stamp_of_examinations(&self) -> BTreeSet<String> {
-        let is_behind =
-            |it: &Series| it.normal.as_ref().map_or(0, |it| it.examined_to) + UNEXAMINED_MAX < it.feed_entries;
-        let behind = self.schedules.keys().filter(|name| self.judged_series(name).is_some_and(is_behind));
-        let ended = self.schedules.keys().flat_map(|name| self.precedents_of(name)).filter(|id| !self.is_running(id));
-        behind.chain(ended).cloned().collect()
     }
 
     pub fn examination(&self, name: &str) -> Option<Examination> {

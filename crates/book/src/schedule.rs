@@ -104,6 +104,10 @@ pub struct Reach {
     /// `Some(true)` if what lies ahead are [forecasts](crate::Forecasts).
     #[n(5)]
     pub reads_forecasts: Option<bool>,
+    /// The inputs for which its SQL gives NULL or a short count where they lack too much, if its author has said which. Only
+    /// warnings go by it. From cluster version 4 on.
+    #[n(6)]
+    pub handled_gaps: Option<BTreeSet<String>>,
 }
 
 /// The seconds that the operator gave. Without any, an earlier release may have worked them out from the SQL.

@@ -19,6 +19,10 @@ impl State {
         self.schedules.values().map(|it| (it.name.clone(), it.schedule.clone())).collect()
     }
 
+    pub fn schedule(&self, name: &str) -> Option<&RankedSchedule> {
+        self.schedules.get(name)
+    }
+
     /// In the order in which they go.
     pub fn ranked_schedules(&self) -> Vec<RankedSchedule> {
         let mut schedules = Vec::from_iter(self.schedules.values().cloned());

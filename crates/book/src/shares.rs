@@ -193,12 +193,6 @@ impl Evidence {
         if job.since_pin.has_withdrawn_input { Self::None } else { Self::Vouched }
     }
 
-    /// A share that the true one is not above, where [`Self::share`] may give a lower bound.
-    pub fn share_at_most(self, count: u64, usual: Usual) -> Option<f64> {
-        let highest = usual.alike.map(|it| it.max(usual.other.unwrap_or(0)));
-        (self < Self::LowerBound).then(|| self.share(count, Usual { alike: highest, ..usual }))?
-    }
-
     /// To a hundredth of a percent, rounded up.
     pub fn share(self, count: u64, Usual { alike, other, moved }: Usual) -> Option<f64> {
         let fall = alike.unwrap_or(0).saturating_sub(count);
@@ -264,17 +258,6 @@ mod tests {
         let gaps = ResultGaps { missing: [Window::EARLIEST].into(), ..ResultGaps::default() };
         job.pin.gaps.results.extend(lacks_a_window.then(|| ("results.load".into(), gaps)));
         (job, BTreeSet::new())
-    }
-
-    #[test]
-    fn a_share_that_is_only_a_lower_bound_is_not_given_as_the_most() {
-        let usual = |other| Usual { alike: Some(100), other, moved: None };
-        let both =
-            |evidence: Evidence, count, usual| [evidence.share(count, usual), evidence.share_at_most(count, usual)];
-        assert_eq!(both(Evidence::LowerBound, 99, usual(None)), [Some(0.01), None]);
-        assert_eq!(both(Evidence::Vouched, 99, usual(Some(198))), [Some(0.01), Some(0.5)]);
-        assert_eq!(both(Evidence::Comparable, 100, usual(Some(125))), [None, Some(0.2)]);
-        assert_eq!(both(Evidence::Comparable, 100, usual(Some(90))), [Some(0.0); 2]);
     }
 
     #[test]

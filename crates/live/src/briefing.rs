@@ -13,8 +13,6 @@ use xorcast_store::Disk;
 use crate::{History, Live, Usual, first_recent, obstacle};
 
 const FILE: &str = "live/briefing";
-/// The setting that has the series which tables of forecasts owe.
-pub const ROSTERS: &str = "series of forecasts";
 
 /// A stored format. It has the schedules that can have live results, and the tables that they read.
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
@@ -42,6 +40,9 @@ pub struct Briefing {
     /// By table, the recent windows whose input has expired. Only a short retention leaves any.
     #[cbor(n(8), default)]
     pub expired: BTreeMap<String, BTreeSet<Window>>,
+    /// The tables that no operator has confirmed since a restore or a forced recovery.
+    #[cbor(n(9), default)]
+    pub unconfirmed: BTreeSet<String>,
 }
 
 /// A later one is better.
@@ -90,9 +91,9 @@ impl Briefing {
         history: History,
     ) -> Self {
         let (schedules, wide_schedules) = state.ranked_schedules().into_iter().partition(Self::covers);
-        let settings =
-            [WARNINGS, RECEIVERS, ROSTERS].into_iter().filter_map(|it| Some((it.to_owned(), state.setting(it)?)));
+        let settings = [WARNINGS, RECEIVERS].into_iter().filter_map(|it| Some((it.to_owned(), state.setting(it)?)));
         let mut briefing = Self { schedules, wide_schedules, settings: settings.collect(), history, ..Self::default() };
+        briefing.unconfirmed = state.unconfirmed_tables().into_keys().collect();
         for RankedSchedule { name, schedule, .. } in &briefing.schedules {
             let version = |table: &String| Some(state.input().lookup_version(table, None)?.0);
             let lookups = Vec::from_iter(schedule.tables.iter().filter_map(version));

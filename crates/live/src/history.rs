@@ -17,8 +17,6 @@ const BYTES_MAX: u64 = 512 << 20;
 /// So long a cut can go by the forecasts from before it.
 const AHEAD_S: i64 = 7 * 86_400;
 const AHEAD_WINDOWS_MAX: i64 = 1_000;
-/// So many are kept before those that are read. They show which series a table of forecasts has had lately.
-pub const EARLIER_FORECAST_WINDOWS: i64 = 100;
 /// Added to the edition of a result whose page has its missing shares.
 pub(crate) const WITH_SHARES: u64 = 1 << 32;
 
@@ -38,12 +36,6 @@ pub struct Shelf {
     /// Why it is not kept.
     #[n(3)]
     pub obstacle: Option<String>,
-    /// Of results: since when an operator has accepted their counts.
-    #[n(4)]
-    pub accepted_from: Option<Window>,
-    /// Of forecasts: the first window that has ever had rows.
-    #[n(5)]
-    pub first_filled: Option<Window>,
     /// The windows that have rows, but too many to be listed.
     #[cbor(n(6), default)]
     pub too_large: BTreeSet<Window>,
@@ -131,10 +123,6 @@ pub(crate) fn list(state: &State, now_unix_s: i64) -> History {
     for (name, shelf) in &mut history {
         let source = schedule_behind(name).and_then(|name| all.iter().find(|it| it.name == name));
         shelf.table = state.input().table(name);
-        shelf.span_s += shelf.table.as_ref().map_or(0, |it| EARLIER_FORECAST_WINDOWS * i64::from(it.window_s));
-        shelf.accepted_from = source.and_then(|it| state.accepted_from(&it.name));
-        shelf.first_filled =
-            state.input().first_filled(name, Window::EARLIEST..Window::containing(now_unix_s + AHEAD_S, 1));
         let pages = match (source, &shelf.table) {
             (Some(source), _) => Ok(results(state, source, has_shares, now_unix_s - shelf.span_s, now_unix_s)),
             (None, Some(table)) => forecasts(state, table, now_unix_s - shelf.span_s, now_unix_s),

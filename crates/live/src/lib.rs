@@ -46,11 +46,11 @@ use xorcast_net::Link;
 use xorcast_store::Disk;
 use xorcast_vault::Vault;
 
-pub use crate::briefing::{Briefing, ROSTERS};
+pub use crate::briefing::Briefing;
 pub use crate::desk::{NoFigures, Question, Shift, check_window};
 pub use crate::figures::{FIGURES_BYTES_MAX, Figures, Label, Recall};
 pub use crate::highest::{Highest, Origin};
-pub use crate::history::{EARLIER_FORECAST_WINDOWS, History, Listed, Shelf, obstacle};
+pub use crate::history::{History, Listed, Shelf, obstacle};
 pub use crate::island::{Gathered, Island};
 pub use crate::notes::{Note, Offer};
 pub use crate::pages::{Page, PageId, PageShares};

@@ -10,7 +10,7 @@ use minicbor::{Decode, Encode};
 use tokio::time::{Instant, sleep};
 use xorcast_log::record::{self, Content};
 use xorcast_model::engine::OutputFormat;
-use xorcast_model::{Digest, NodeId, Window, cbor};
+use xorcast_model::{Digest, NodeId, SegmentId, Window, cbor};
 use xorcast_net::{Class, Service};
 
 use crate::Live;
@@ -41,8 +41,14 @@ pub struct PageId {
 #[derive(Clone, Encode, Decode)]
 #[cbor(flat)]
 pub enum Page {
+    /// An island's own result ends with the segments that it was made from.
     #[n(0)]
-    Output(#[n(0)] OutputFormat, #[cbor(n(1), with = "cbor::shared")] Bytes, #[cbor(n(2), default)] PageShares),
+    Output(
+        #[n(0)] OutputFormat,
+        #[cbor(n(1), with = "cbor::shared")] Bytes,
+        #[cbor(n(2), default)] PageShares,
+        #[n(3)] Option<BTreeSet<SegmentId>>,
+    ),
     #[n(1)]
     Chunks(#[cbor(n(0), with = "cbor::shared")] Vec<Bytes>),
 }
@@ -150,9 +156,10 @@ impl Live {
     }
 
     /// For an island's own result of a closed window. It does not wait for the other boxes.
-    pub async fn keep_live_page(&self, id: PageId, csv: Bytes, shares: PageShares) {
+    pub async fn keep_live_page(&self, id: PageId, csv: Bytes, shares: PageShares, segments: BTreeSet<SegmentId>) {
         if csv.len() as u64 <= PAGE_BYTES_MAX {
-            let (record, live) = (self.seal(Page::Output(OutputFormat::Csv, csv, shares)).await, self.clone());
+            let (record, live) =
+                (self.seal(Page::Output(OutputFormat::Csv, csv, shares, Some(segments))).await, self.clone());
             _ = self.disk.put(&id.file(), record.clone()).await;
             let others = Vec::from_iter(self.neighbours().into_iter().filter(|&it| it != self.link.id()));
             tokio::spawn(async move { live.ask_all(&others, &KeepPage(id, record), ANSWER_WAIT_MAX).count().await });

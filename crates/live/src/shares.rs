@@ -152,11 +152,6 @@ impl Usual {
         self.query == query_of(schedule)
     }
 
-    /// Whether the key may have more readings than it is compared with. Its share is then only the least that it lacks.
-    pub fn may_be_too_low(&self, key: &str) -> bool {
-        !self.is_complete || self.others.get(key).is_some()
-    }
-
     fn expected(&self, key: &str, progress: f64) -> Option<u64> {
         Some(part_of(self.counts.get(key)?.0, progress))
     }

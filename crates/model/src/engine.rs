@@ -12,7 +12,6 @@
 
 mod column_notes;
 mod conflicts;
-mod grounds;
 mod result_tables;
 mod stages;
 
@@ -29,7 +28,6 @@ use serde::{Deserialize, Serialize};
 
 pub use self::column_notes::*;
 pub use self::conflicts::Conflicts;
-pub use self::grounds::*;
 pub use self::result_tables::*;
 pub use self::stages::*;
 use crate::writes::{Cells, Refusals, Write, Written};
@@ -478,9 +476,9 @@ pub trait Engine: Send + Sync {
 
     fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>>;
 
-    /// An engine without SQL has none.
-    fn examiner(&self) -> Option<&dyn Examiner> {
-        None
+    /// The first column of a table of results that this output lacks. To a query it is NULL there.
+    fn lacking_column(&self, _definition: &str, _: OutputFormat, _output: Bytes) -> Result<Option<String>> {
+        Ok(None)
     }
 
     /// `None` if a query needs no row from outside its window. `feeders` has the query behind each table of results that it, or one of those, reads.

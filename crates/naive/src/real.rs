@@ -241,6 +241,7 @@ impl Sender<'_> {
             given_lookback: None,
             lookahead_s: None,
             reads_forecasts: None,
+            handled_gaps: None,
         };
         let (sql, from, window_s) = (format!("query {}", self.nonce), window(0), of.length() as u32 * WINDOW_S);
         let (format, options, grace_ms, coverage, deadline_ms) = Default::default();

@@ -51,15 +51,6 @@ impl Room {
     }
 }
 
-/// How much a run on one box may take.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Patience {
-    /// A job can do it instead.
-    OfQuery,
-    /// Nothing can, and its caller has a limit of time.
-    OfAlert,
-}
-
 pub(crate) struct CancelOnDrop(pub Arc<AtomicBool>);
 
 impl Drop for CancelOnDrop {
@@ -86,7 +77,7 @@ impl Node {
         let node = self.in_background();
         let plan = node.plan_for_here(input.query.clone()).await?;
         let sifted = Box::pin(node.sift_all(&input.query, &plan, listings)).await?;
-        let (pieces, conflicting_rows) = node.run_here_with(input, sifted, plan, Patience::OfQuery).await?;
+        let (pieces, conflicting_rows) = node.run_here_with(input, sifted, plan).await?;
         job.note_conflicts(conflicting_rows, self.catalog.rules());
         Ok(OutputFile {
             format: job.format,
@@ -110,13 +101,8 @@ impl Node {
     }
 
     /// Gives the output, and the conflicting rows.
-    pub(crate) async fn run_here(
-        &self,
-        input: &PinnedInput,
-        plan: Arc<dyn Plan>,
-        patience: Patience,
-    ) -> Result<(Vec<Blob>, u64)> {
-        self.run_here_with(input, Vec::new(), plan, patience).await
+    pub(crate) async fn run_here(&self, input: &PinnedInput, plan: Arc<dyn Plan>) -> Result<(Vec<Blob>, u64)> {
+        self.run_here_with(input, Vec::new(), plan).await
     }
 
     async fn run_here_with(
@@ -124,12 +110,10 @@ impl Node {
         input: &PinnedInput,
         sifted: Vec<(Source, Vec<Bytes>)>,
         plan: Arc<dyn Plan>,
-        patience: Patience,
     ) -> Result<(Vec<Blob>, u64)> {
         let PinnedInput { query: Query { tables, .. }, files, results } = input;
         let segment = self.link.grid().segment_of(self.link.id());
-        let is_hurried = patience == Patience::OfQuery;
-        let is_quick = |bytes| !is_hurried || self.link.airtime(segment, bytes) <= AIRTIME_MAX;
+        let is_quick = |bytes| self.link.airtime(segment, bytes) <= AIRTIME_MAX;
         let is_small = |bytes| bytes <= FETCHED_BYTES_MAX && is_quick(bytes);
         let objects = Vec::from_iter(files.iter().flat_map(|(table, files)| {
             files.iter().flat_map(|file| &file.objects).map(move |object| (Source::Table(table.clone()), object))
@@ -188,7 +172,7 @@ impl Node {
         });
         tokio::select! { biased;
             answer = run => answer,
-            () = async { _ = has_started.await; tokio::time::sleep(RUN_TIME_MAX).await }, if is_hurried => {
+            () = async { _ = has_started.await; tokio::time::sleep(RUN_TIME_MAX).await } => {
                 Err(Error::unavailable("it takes too long on one box"))
             }
         }

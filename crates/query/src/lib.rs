@@ -9,7 +9,6 @@ mod empty_cell;
 mod error;
 mod explain;
 mod files;
-mod grounds;
 mod key_origin;
 mod leaf;
 mod merge;
@@ -35,8 +34,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use xorcast_model::Window;
 use xorcast_model::engine::{
-    Engine, EngineError, Feeder, FileNotes, NamedValues, Outline, Plan, Query, Result, ResultFile, Sink, TableInfo,
-    Timed, TimedSink, Unproved,
+    Engine, EngineError, Feeder, FileNotes, NamedValues, Outline, OutputFormat, Plan, Query, Result, ResultFile, Sink,
+    TableInfo, Timed, TimedSink, Unproved,
 };
 use xorcast_model::writes::{Cells, Refusals, Write, Written};
 use xorcast_table::{Alteration, Table};
@@ -202,8 +201,8 @@ impl Engine for SqlEngine {
         Ok(Arc::new(error::without_panic(EngineError::Invalid, || plan::SqlPlan::new(query, self.lookups.clone()))?))
     }
 
-    fn examiner(&self) -> Option<&dyn xorcast_model::engine::Examiner> {
-        Some(self)
+    fn lacking_column(&self, definition: &str, format: OutputFormat, output: Bytes) -> Result<Option<String>> {
+        xorcast_table::lacking_column(&Table::parse(definition)?, format, output)
     }
 
     fn outline(&self, query: &Query, all_tables: &[String]) -> Result<Outline> {

@@ -44,18 +44,9 @@ pub struct SqlPlan {
 
 impl SqlPlan {
     pub fn new(query: &Query, lookups: Arc<Lookups>) -> Result<Self> {
-        Self::compile(query, lookups, &sql::as_written)
-    }
-
-    /// It has no fingerprint, as it is not what its SQL says.
-    pub fn rewritten(query: &Query, lookups: Arc<Lookups>, rewrite: sql::Rewrite) -> Result<Self> {
-        Ok(Self { fingerprint: None, ..Self::compile(query, lookups, rewrite)? })
-    }
-
-    fn compile(query: &Query, lookups: Arc<Lookups>, rewrite: sql::Rewrite) -> Result<Self> {
         let tables: Vec<Table> = query.tables.iter().map(|table| Table::parse(&table.definition)).try_collect()?;
         let sizes = tables.iter().zip(&query.tables).map(|(table, pinned)| (table.name().to_owned(), pinned.bytes));
-        let compiled = sql::compile(query, &tables, rewrite).map_err(invalid)?;
+        let compiled = sql::compile(query, &tables).map_err(invalid)?;
         run::check(&compiled.plan).map_err(invalid)?;
         let columns = compiled.header.iter().zip(compiled.plan.schema().fields());
         let fields = columns.map(|(name, field)| Field::new(name, field.data_type().clone(), true)).collect_vec();

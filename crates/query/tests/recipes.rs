@@ -307,15 +307,47 @@ fn the_example_is_the_benchmarks_job_but_counts_no_empty_reading() {
     assert_eq!(load(&rows), before);
 }
 
+fn quarter_load(meters: &str, rows: &[&str]) -> Vec<String> {
+    let readings = String::from_iter(rows.iter().map(|row| format!("{DAY}{row},,\n")));
+    let readings = format!("ts,meter_id,feeder_id,rev,kw,kvar,volts\n{readings}");
+    let meters = format!("meter_id,feeder_id,readings_due,peak_kw\n{meters}");
+    let tables = [(example!("schema"), &*readings), (example!("recipes/meters_schema"), &meters)];
+    let mut output = run_on(None, &tables, example!("recipes/quarter_load"));
+    assert_eq!(output.remove(0), "feeder_id,kw,readings,meters,due,full_kw,silent_kw");
+    output
+}
+
 #[test]
-fn a_quarters_load_is_the_sum_of_its_meters_means() {
-    let rows = ["10:15:00,M1,F1,0,9,,", "10:15:00,M1,F1,1,1,,", "10:15:01,M1,F1,0,2,,", "10:15:00,M2,F1,0,4,,"];
-    assert_eq!(on_readings(example!("recipes/quarter_load"), &rows), ["feeder_id,kw,readings", "F1,5.5,3"]);
+fn a_quarters_load_is_the_sum_of_its_meters_means_and_a_dropped_reading_lowers_no_count() {
+    let rows = ["10:15:00,M1,F1,0,9", "10:15:00,M1,F1,1,1", "10:15:01,M1,F1,0,2", "10:15:00,M2,F1,0,4"];
+    assert_eq!(quarter_load("M1,F1,3,9\nM2,F1,1,9\n", &rows), ["F1,5.5,3,2,2,5.5,0.0"]);
+}
+
+#[test]
+fn a_correction_that_names_another_feeder_counts_only_there_and_leaves_no_meter_silent() {
+    let rows = ["10:15:00,M1,F1,0,10", "10:15:00,M2,F1,0,60", "10:15:00,M2,F2,1,60", "10:15:00,M3,F2,0,10"];
+    let loads = quarter_load("M1,F1,1,99\nM2,F1,1,99\nM3,F2,1,99\n", &rows);
+    assert_eq!(loads, ["F1,10.0,1,2,2,10.0,0.0", "F2,70.0,2,1,1,70.0,0.0"]);
+}
+
+#[test]
+fn silent_meters_are_counted_by_the_list_whatever_the_others_send() {
+    let meters = "fast,F1,3,1\nslow,F1,1,50\nlarge,F2,1,90\nsmall,F2,1,2\nlate,F3,3,7\ndark,F4,1,5\n";
+    let fast = ["10:15:00,fast,F1,0,1", "10:15:01,fast,F1,0,1", "10:15:02,fast,F1,0,1"];
+    let others = ["10:15:00,large,F2,0,80", "10:15:00,late,F3,0,6", "10:15:00,dark,F4,0,", "10:15:00,new,F5,0,3"];
+    let expected = [
+        "F1,1.0,3,1,2,2.0,50.0",
+        "F2,80.0,1,1,2,82.0,2.0",
+        "F3,6.0,1,0,1,6.0,7.0",
+        "F4,,0,0,1,,5.0",
+        "F5,3.0,1,0,0,3.0,0.0",
+    ];
+    assert_eq!(quarter_load(meters, &[&fast[..], &others].concat()), expected);
 }
 
 const QUARTERS: &str = "CREATE TABLE \"results.quarters\" \
-    (feeder_id VARCHAR, window_start TIMESTAMP, kw DOUBLE, readings BIGINT, missing_share DOUBLE)";
-const QUARTERS_HEADER: &str = "feeder_id,window_start,kw,readings,missing_share\n";
+    (feeder_id VARCHAR, window_start TIMESTAMP, kw DOUBLE, meters BIGINT, due BIGINT, full_kw DOUBLE, silent_kw DOUBLE)";
+const QUARTERS_HEADER: &str = "feeder_id,window_start,kw,meters,due,full_kw,silent_kw\n";
 const FORECASTS: &str = "(feeder_id VARCHAR, window_start TIMESTAMP, for_time TIMESTAMP, kw DOUBLE, upper_kw DOUBLE)";
 const FORECASTS_HEADER: &str = "feeder_id,window_start,for_time,kw,upper_kw\n";
 
@@ -339,12 +371,14 @@ fn load_kw(is_factory: bool, n: i64) -> f64 {
     mean_kw(is_factory, n) + f64::from(xorcast_model::Digest::of(&n.to_le_bytes()).0[0]) / 25.5 - 5.0
 }
 
-fn quarter_row(feeder: &str, n: i64, kw: f64, readings: u32, share: &str) -> String {
-    format!("{feeder},{},{kw},{readings},{share}\n", quarter(n))
+/// Of 100 meters, each of which may draw 5 kW. The silent ones would have drawn what the others do.
+fn quarter_row(feeder: &str, n: i64, full_kw: f64, meters: u32) -> String {
+    let (kw, silent_kw) = (full_kw * f64::from(meters) / 100.0, 5 * (100 - meters));
+    format!("{feeder},{},{kw},{meters},100,{full_kw},{silent_kw}\n", quarter(n))
 }
 
 fn history(feeder: &str, quarters: impl Iterator<Item = i64>) -> Vec<String> {
-    quarters.map(|n| quarter_row(feeder, n, load_kw(feeder == "factory", n), 100, "0")).collect()
+    quarters.map(|n| quarter_row(feeder, n, load_kw(feeder == "factory", n), 100)).collect()
 }
 
 fn forecast(rows: &[String]) -> Vec<String> {
@@ -367,14 +401,13 @@ fn a_forecast_finds_tomorrows_load_in_any_order_of_rows_and_short_quarters_do_no
     rows.extend(history("factory", weeks.clone()));
     // It lacks last Monday, and the last three hours.
     rows.extend(history("gaps", weeks.clone().filter(|n| !(-671..-575).contains(n) && *n < -12)));
-    for (feeder, readings, share) in [("halved", 50, "0.5"), ("halved_unjudged", 50, ""), ("thinned", 92, "0.08")] {
-        rows.extend(history(feeder, -14 * 96..-96));
-        let short = |n| quarter_row(feeder, n, load_kw(false, n) * f64::from(readings) / 100.0, readings, share);
-        rows.extend((-96..-80).map(|n| quarter_row(feeder, n, load_kw(false, n), 100, "0")));
-        rows.extend((-80..=0).map(short));
+    // The half that is left may be the lighter one.
+    for (feeder, meters, factor) in [("halved", 50, 0.5), ("thinned", 92, 1.0)] {
+        rows.extend(history(feeder, -14 * 96..-80));
+        rows.extend((-80..=0).map(|n| quarter_row(feeder, n, factor * load_kw(false, n), meters)));
     }
     let output = forecast(&rows);
-    for feeder in ["homes", "factory", "gaps", "halved", "halved_unjudged", "thinned"] {
+    for feeder in ["homes", "factory", "gaps", "halved", "thinned"] {
         // Two weeks have only one Monday to learn from.
         let (is_factory, mut missed_kw) = (feeder == "factory", 0.0);
         for (n, (kw, upper_kw)) in (1..).zip(ahead(&output, feeder)) {
@@ -386,6 +419,28 @@ fn a_forecast_finds_tomorrows_load_in_any_order_of_rows_and_short_quarters_do_no
     }
     rows.reverse();
     assert_eq!(forecast(&rows), output);
+}
+
+#[test]
+fn a_glitch_or_an_outage_does_not_carry_the_forecast_away() {
+    let with = |feeder, odd: &dyn Fn(i64) -> Option<f64>| {
+        Vec::from_iter((-8 * 96..=0).map(|n| quarter_row(feeder, n, odd(n).unwrap_or(load_kw(false, n)), 100)))
+    };
+    let glitch = with("glitch", &|n| (n == -600).then_some(9999.0));
+    let outage = with("outage", &|n| (-51..-3).contains(&n).then_some(0.0));
+    let dip = with("dip", &|n| (-51..-3).contains(&n).then_some(20.0));
+    let output = forecast(&[glitch, outage, dip].concat());
+    for feeder in ["glitch", "outage"] {
+        for (n, (kw, upper_kw)) in (1..).zip(ahead(&output, feeder)) {
+            let mean = mean_kw(false, n);
+            assert!(
+                kw.unwrap() > mean - 10.0 && upper_kw.unwrap() < mean + 20.0,
+                "{feeder} at {n}: {kw:?}, {upper_kw:?}"
+            );
+        }
+    }
+    // A dip is no outlier, and misleads the fit. The loads were from 20 to 225.
+    assert!(ahead(&output, "dip").iter().all(|it| (-1.0..246.0).contains(&it.0.unwrap())));
 }
 
 #[test]
@@ -401,20 +456,23 @@ fn a_young_or_silent_feeder_gets_its_earlier_days_or_nothing_and_no_bound() {
 }
 
 #[test]
-fn an_overload_is_ruled_out_only_with_a_rating_and_every_bound() {
-    // The load now, and the forecast and its bound for quarter 5. The others are 10 and 20, and the rating is 100.
+fn an_overload_is_ruled_out_only_with_a_rating_every_bound_and_room_for_the_silent_meters() {
+    // The load now, its meters, and the forecast and its bound for quarter 5. The others are 10 and 20, and the rating is 100.
     let feeders = [
-        ("calm", 10.0, "90,100"),
-        ("export", 10.0, "-95,-85"),
-        ("later", 10.0, "90,101"),
-        ("now", 101.0, ","),
-        ("unbounded", 10.0, "90,"),
-        ("unrated", 10.0, "10,20"),
+        ("calm", 10.0, 100, "90,100"),
+        ("export", 10.0, 100, "-95,-85"),
+        ("later", 10.0, 100, "90,101"),
+        ("now", 101.0, 100, ","),
+        ("now_in_part", 112.0, 85, "10,20"),
+        ("roomy", 50.0, 92, "50,60"),
+        ("tight", 50.0, 92, "60,70"),
+        ("unbounded", 10.0, 100, "90,"),
+        ("unrated", 10.0, 100, "10,20"),
     ];
     let (mut quarters, mut forecasts) = (QUARTERS_HEADER.to_owned(), FORECASTS_HEADER.to_owned());
     let mut ratings = "feeder_id,rating_kw\n".to_owned();
-    for (feeder, kw, fifth) in feeders {
-        quarters += &quarter_row(feeder, 0, kw, 100, "0");
+    for (feeder, kw, meters, fifth) in feeders {
+        quarters += &quarter_row(feeder, 0, kw, meters);
         let row = |n| format!("{feeder},{},{},{}\n", quarter(0), quarter(n), if n == 5 { fifth } else { "10,20" });
         forecasts.extend((1..=96).map(row));
         ratings.extend((feeder != "unrated").then(|| format!("{feeder},100\n")));
@@ -427,6 +485,9 @@ fn an_overload_is_ruled_out_only_with_a_rating_and_every_bound() {
         "export,True,2027-01-04T01:00:00Z,105.0,100.0",
         "later,True,2027-01-04T01:00:00Z,101.0,100.0",
         "now,True,2027-01-03T23:45:00Z,101.0,100.0",
+        "now_in_part,True,2027-01-03T23:45:00Z,112.0,100.0",
+        "roomy,False,,60.0,100.0",
+        "tight,,,70.0,100.0",
         "unbounded,,,90.0,100.0",
         "unrated,,,20.0,",
     ];

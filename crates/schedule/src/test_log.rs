@@ -163,6 +163,7 @@ pub fn setting(name: &str, tables: &[&str], from: i64, window_s: u32, lookback_s
         given_lookback: None,
         lookahead_s: None,
         reads_forecasts: None,
+        handled_gaps: None,
     };
     let (sql, (format, options, by)) = (tables.clone().collect(), Default::default());
     let (tables, from) = (tables.collect(), nth(from));

@@ -1,118 +1,115 @@
-//! Which keys lack readings in the earlier results that a schedule looks back on.
+//! What one result has of each key. Keys go by their places in a ledger, so that weeks of results fit in memory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use xorcast_model::Window;
+use crate::finding::KEYS_MAX;
 
-/// A week of 12,000 feeders' quarter hours fits, in 50 MB.
-const COUNTS_MAX: usize = 10_000_000;
 /// Shares go by hundredths of a percent, rounded up.
-const WHOLE: u16 = 10_000;
+pub(crate) const WHOLE: u16 = 10_000;
 
-/// The counts of one schedule's results. Each is read once, unless it may change.
 #[derive(Default)]
 pub struct Ledger {
-    /// Each with its place in a page.
-    keys: BTreeMap<String, usize>,
-    /// By the result's name.
-    pages: BTreeMap<String, Page>,
+    pub(crate) places: BTreeMap<String, usize>,
 }
 
-struct Page {
-    counts: Vec<u32>,
-    /// If the result says what was due.
-    shares: Option<Vec<u16>>,
+/// The names of a result's columns, by their options.
+#[derive(Clone, Debug, Default)]
+pub struct Columns {
+    pub key: String,
+    pub count: Option<String>,
+    pub expected: Option<String>,
 }
 
-/// One result that is read.
-pub struct Look {
-    pub result: String,
-    pub window: Window,
-    /// Late rows may add to an island's own results.
-    pub may_change: bool,
-    /// If not, it only shows how many readings are usual.
-    pub is_used: bool,
+#[derive(Clone, Debug, Default)]
+pub struct Tally {
+    /// By place. `None` if the result has no column of the key's name.
+    pub(crate) marks: Option<Vec<Mark>>,
 }
 
-fn share_of(count: u64, due: u64) -> u16 {
-    match u128::from(due) {
-        _ if count == 0 => WHOLE,
-        0 => 0,
-        due => (due.saturating_sub(count.into()) * u128::from(WHOLE)).div_ceil(due) as u16,
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Mark {
+    Absent,
+    /// It has a row, which counts nothing.
+    Named,
+    /// This share of what is due.
+    Lacks(u16),
+    /// Nothing says what is due.
+    Unstated {
+        is_heard: bool,
+    },
+    /// One of its rows has more than is due, which could hide a loss.
+    Excess,
+}
+
+/// The sums over a key's rows.
+struct Sums {
+    count: u64,
+    due: Option<u64>,
+    has_excess: bool,
+}
+
+impl Mark {
+    pub fn is_heard(self) -> bool {
+        matches!(self, Self::Lacks(..WHOLE) | Self::Unstated { is_heard: true } | Self::Excess)
     }
+}
+
+impl Tally {
+    pub fn keys(&self) -> usize {
+        self.marks.iter().flatten().filter(|&&it| it != Mark::Absent).count()
+    }
+
+    pub(crate) fn mark(&self, place: usize) -> Mark {
+        self.marks.as_ref().and_then(|it| it.get(place).copied()).unwrap_or(Mark::Absent)
+    }
+}
+
+impl Sums {
+    fn mark(&self) -> Mark {
+        match self.due.filter(|&it| it > 0).map(u128::from) {
+            None => Mark::Unstated { is_heard: self.count > 0 },
+            Some(_) if self.has_excess => Mark::Excess,
+            Some(due) => {
+                let share = ((due - u128::from(self.count)) * u128::from(WHOLE)).div_ceil(due) as u16;
+                Mark::Lacks(share.min(WHOLE - u16::from(self.count > 0)))
+            }
+        }
+    }
+}
+
+/// Of any type, since a division gives a DOUBLE.
+fn whole_number(cell: &str) -> Option<u64> {
+    cell.parse::<f64>().ok().filter(|it| *it >= 0.0 && it.fract() == 0.0).map(|it| it as u64)
 }
 
 impl Ledger {
-    /// Forgets all other results, and gives the places of the looks whose results it lacks.
-    pub fn turn_to(&mut self, looks: &[Look]) -> Vec<usize> {
-        let wanted = BTreeSet::from_iter(looks.iter().filter(|it| !it.may_change).map(|it| &it.result));
-        self.pages.retain(|result, _| wanted.contains(result));
-        let fullest = self.pages.values().map(|page| page.counts.iter().filter(|&&it| it > 0).count()).max();
-        // Keys that have gone keep their places until then.
-        if self.keys.len() > 2 * fullest.unwrap_or(0) {
-            *self = Self::default();
-        }
-        (0..looks.len()).filter(|&place| !self.pages.contains_key(&looks[place].result)).collect()
+    pub fn keys(&self) -> usize {
+        self.places.len()
     }
 
-    /// Each key comes with its count, and with what was due if the result says so.
-    pub fn enter<'a>(
-        &mut self,
-        result: String,
-        rows: impl IntoIterator<Item = (&'a str, u64, Option<u64>)>,
-    ) -> Result<(), String> {
-        let mut page = Page { counts: vec![0; self.keys.len()], shares: None };
-        for (key, count, due) in rows {
-            let next = self.keys.len();
-            let place = self.keys.get(key).copied().unwrap_or_else(|| *self.keys.entry(key.to_owned()).or_insert(next));
-            page.counts.resize(self.keys.len(), 0);
-            page.counts[place] = u32::try_from(count).unwrap_or(u32::MAX);
-            if let Some(due) = due {
-                let shares = page.shares.get_or_insert_default();
-                shares.resize(self.keys.len(), WHOLE);
-                shares[place] = share_of(count, due);
-            }
+    /// A count that is empty, or is none, counts as 0.
+    pub fn tally(&mut self, csv: &[u8], columns: &Columns) -> Result<Tally, String> {
+        let (mut reader, mut row) = (csv::Reader::from_reader(csv), csv::StringRecord::new());
+        let header = reader.headers().map_err(|error| error.to_string())?;
+        let place = |name: Option<&String>| header.iter().position(|it| name.is_some_and(|name| it == name));
+        let Some(key) = place(Some(&columns.key)) else { return Ok(Tally::default()) };
+        let (count, due) = (place(columns.count.as_ref()), place(columns.expected.as_ref()));
+        let mut sums = Vec::<Option<Sums>>::new();
+        while reader.read_record(&mut row).map_err(|error| error.to_string())? {
+            let next = self.places.len();
+            let place = match self.places.get(&row[key]) {
+                Some(&place) => place,
+                None if next < KEYS_MAX => *self.places.entry(row[key].to_owned()).or_insert(next),
+                None => return Err(format!("{:?} has over {KEYS_MAX} values", columns.key)),
+            };
+            sums.resize_with(sums.len().max(place + 1), || None);
+            let own = sums[place].get_or_insert(Sums { count: 0, due: Some(0), has_excess: false });
+            let [count, due] = [count, due].map(|at| whole_number(&row[at?]));
+            own.count = own.count.saturating_add(count.unwrap_or(0));
+            own.due = own.due.zip(due).map(|(sum, due)| sum.saturating_add(due));
+            own.has_excess |= count > due;
         }
-        if (self.pages.len() + 1) * self.keys.len() > COUNTS_MAX {
-            return Err(format!("its keys times its windows are over {COUNTS_MAX}"));
-        }
-        self.pages.insert(result, page);
-        Ok(())
-    }
-
-    /// By key, its newest short result and the share that this lacks.
-    ///
-    /// `looks` are in order of time, and all have been entered. Unless a result says what was due, that is the key's highest
-    /// count in any of them: a later meter's load is missing from the history too. From `accepted_from` on, earlier counts
-    /// say nothing.
-    pub fn shortfalls(
-        &self,
-        looks: &[Look],
-        accepted_from: Option<Window>,
-        missing_max: f64,
-    ) -> BTreeMap<String, (String, f64)> {
-        let pages = || looks.iter().filter_map(|look| Some((look, self.pages.get(&look.result)?)));
-        let mut highest = [vec![0; self.keys.len()], vec![0; self.keys.len()]];
-        let is_accepted = |look: &Look| usize::from(Some(look.window) >= accepted_from);
-        for (look, page) in pages() {
-            for highest in &mut highest[..=is_accepted(look)] {
-                highest.iter_mut().zip(&page.counts).for_each(|(most, &count)| *most = count.max(*most));
-            }
-        }
-        let mut used = vec![None; self.keys.len()];
-        for (look, Page { counts, shares }) in pages().filter(|it| it.0.is_used) {
-            for (place, &usual) in highest[is_accepted(look)].iter().enumerate() {
-                let share = match shares {
-                    Some(shares) => shares.get(place).copied().unwrap_or(WHOLE),
-                    None => share_of(counts.get(place).copied().unwrap_or(0).into(), usual.into()),
-                };
-                let share = f64::from(share) / f64::from(WHOLE);
-                if share > missing_max {
-                    used[place] = Some((&look.result, share));
-                }
-            }
-        }
-        let named = |(key, &place): (&String, &usize)| used[place].map(|it| (key.clone(), (it.0.clone(), it.1)));
-        self.keys.iter().filter_map(named).collect()
+        let mark = |sums: Sums| if columns.count.is_some() { sums.mark() } else { Mark::Named };
+        Ok(Tally { marks: Some(sums.into_iter().map(|it| it.map_or(Mark::Absent, mark)).collect()) })
     }
 }

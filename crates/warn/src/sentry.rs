@@ -1,16 +1,17 @@
 //! An alert's newest finding, and whether that is stale.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use xorcast_model::Window;
 
-use crate::{Figures, Finding, Sight, Version};
+use crate::{Figures, Finding, Judgement, Sight, Version};
 
 /// What an operator has said of an alert.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Terms {
     pub key: String,
-    /// The column that says whether a row fires. Without one, all do.
+    /// The column that says whether a row fires. Without one all do, and no key is ever cleared.
     pub when: Option<String>,
     /// The share of its readings that a key may lack, and still be cleared.
     pub missing_max: f64,
@@ -25,7 +26,11 @@ pub struct Sentry {
     pub terms: Terms,
     /// Its box has only just taken over, so nothing is overdue yet.
     pub is_excused: bool,
+    /// Why its box cannot tell which window has closed last. The alert then counts as stale.
+    pub clock_doubt: Option<String>,
     newest: Option<Arc<Finding>>,
+    /// The newest that is not pending. Its unknown keys stand until the next is judged.
+    judged: Option<Arc<Finding>>,
     /// The newest finding that could see its window.
     sighted: Option<Version>,
     /// Stands for that one's window until there is one.
@@ -44,20 +49,29 @@ pub(crate) enum Verdict<'a> {
 impl Sentry {
     /// Results are owed after `presumed`.
     pub fn new(terms: Terms, presumed: Window) -> Self {
-        Self { terms, is_excused: false, newest: None, sighted: None, presumed, failure: None }
+        let (newest, judged) = (None, None);
+        Self { terms, is_excused: false, clock_doubt: None, newest, judged, sighted: None, presumed, failure: None }
     }
 
     /// One that is older than the last changes nothing.
     pub fn see(&mut self, mut finding: Finding) {
-        finding.note_empty_witness();
-        if Some(finding.version) >= self.version() {
-            self.sighted = self.sighted.max(matches!(finding.sight, Sight::Through(_)).then_some(finding.version));
-            match &finding.sight {
-                Sight::Pending => {}
-                Sight::Blind(reason) => self.failure = Some(reason.clone()),
-                Sight::Through(_) => self.failure = None,
+        if Some(finding.version) < self.version() {
+            return;
+        }
+        if let Sight::Judged(Judgement { doubts, blind, .. }) = &mut finding.sight {
+            self.failure.clone_from(blind);
+            self.sighted = self.sighted.max(blind.is_none().then_some(finding.version));
+            // A result without rows must not make the list of unknown keys look empty.
+            if let Some((reason, last)) = blind.as_deref().map(Arc::<str>::from).zip(self.judged.as_ref())
+                && doubts.is_empty()
+            {
+                let earlier = last.judgement().into_iter().flat_map(|it| it.clear.iter().chain(it.doubts.keys()));
+                doubts.extend(earlier.chain(last.firing.keys()).map(|key| (key.clone(), reason.clone())));
             }
-            self.newest = Some(Arc::new(finding));
+        }
+        self.newest = Some(Arc::new(finding));
+        if !self.is_pending() {
+            self.judged.clone_from(&self.newest);
         }
     }
 
@@ -69,9 +83,14 @@ impl Sentry {
         self.newest.as_ref().map(|it| it.version)
     }
 
+    /// That of the newest result whose keys have all been judged.
+    pub fn judged_window(&self) -> Option<Window> {
+        self.judged.as_ref().map(|it| it.version.window)
+    }
+
     /// What keeps it from judging.
     pub fn trouble(&self) -> Option<&String> {
-        self.failure.as_ref()
+        self.clock_doubt.as_ref().or(self.failure.as_ref())
     }
 
     /// Whether the newest finding has yet to say of any key that it is clear.
@@ -79,11 +98,15 @@ impl Sentry {
         self.newest.as_ref().is_none_or(|it| it.sight == Sight::Pending)
     }
 
-    /// The keys that neither fire nor are known to be clear, each with the reason.
+    /// The keys that neither fire nor are known to be clear in the [judged window](Self::judged_window), each with the reason.
     pub fn unknown_keys(&self, now_unix_ms: i64) -> impl Iterator<Item = (&String, String)> {
-        self.newest.iter().flat_map(|it| it.keys()).filter_map(move |key| match self.verdict(key, now_unix_ms) {
-            Verdict::Unknown(reason) => Some((key, reason)),
-            _ => None,
+        self.judged.iter().flat_map(move |finding| {
+            let judged = finding.judgement().into_iter().flat_map(|it| it.clear.iter().chain(it.doubts.keys()));
+            let keys = BTreeSet::from_iter(judged.chain(finding.firing.keys()));
+            keys.into_iter().filter_map(move |key| match self.verdict_by(finding, key, now_unix_ms) {
+                Verdict::Unknown(reason) => Some((key, reason)),
+                _ => None,
+            })
         })
     }
 
@@ -91,17 +114,17 @@ impl Sentry {
     pub fn overdue(&self, now_unix_ms: i64) -> Option<Window> {
         let last = self.sighted.map_or(self.presumed, |it| it.window.max(self.presumed));
         let next = Window { start_unix_s: last.start_unix_s.saturating_add(self.terms.window_s.into()) };
-        (self.is_stale(last, now_unix_ms) && !self.is_excused).then_some(next)
+        ((self.is_stale(last, now_unix_ms) || self.clock_doubt.is_some()) && !self.is_excused).then_some(next)
     }
 
     /// The finding that shows that the alert is not stale.
     pub(crate) fn fresh(&self, now_unix_ms: i64) -> Option<Version> {
-        self.sighted.filter(|it| !self.is_stale(it.window, now_unix_ms))
+        self.sighted.filter(|it| !self.is_stale(it.window, now_unix_ms) && self.clock_doubt.is_none())
     }
 
     /// Whether the newest finding may rest on readings of the key, and not on its history alone.
     pub(crate) fn is_grounded(&self, key: &str) -> bool {
-        self.newest.as_ref().is_some_and(|it| matches!(it.sight, Sight::Blind(_)) || it.has_readings_of(key))
+        self.newest.as_ref().is_some_and(|it| it.sight != Sight::Pending && it.has_readings_of(key) != Some(false))
     }
 
     pub(crate) fn candidates(&self) -> impl Iterator<Item = &String> {
@@ -109,17 +132,22 @@ impl Sentry {
     }
 
     pub(crate) fn verdict(&self, key: &str, now_unix_ms: i64) -> Verdict<'_> {
-        let Some(finding) = &self.newest else { return Verdict::Unknown("the alert has no result in reach".into()) };
-        let (version, figures) = (finding.version, finding.firing.get(key));
-        let is_stale = self.is_stale(version.window, now_unix_ms);
-        match figures {
+        let no_result = || Verdict::Unknown("the alert has no result in reach".into());
+        self.newest.as_ref().map_or_else(no_result, |it| self.verdict_by(it, key, now_unix_ms))
+    }
+
+    fn verdict_by<'a>(&self, finding: &'a Finding, key: &str, now_unix_ms: i64) -> Verdict<'a> {
+        let version = finding.version;
+        match finding.firing.get(key) {
             // To an island, every feeder that lies elsewhere looks dead.
-            Some(_) if version.is_live() && !finding.has_readings_of(key) => {
+            Some(_) if version.is_live() && finding.has_readings_of(key) != Some(true) => {
                 Verdict::Unknown("none of its readings are in reach".into())
             }
-            Some(figures) if !(is_stale && finding.is_revision) => Verdict::Firing(version, figures),
-            _ if is_stale => Verdict::Unknown(format!("the newest result, of {}, is stale", version.window)),
-            _ => finding.doubt(key, self.terms.missing_max).map_or(Verdict::Clear(version), Verdict::Unknown),
+            Some(figures) => Verdict::Firing(version, figures),
+            None if self.is_stale(version.window, now_unix_ms) => {
+                Verdict::Unknown(format!("the newest result, of {}, is stale", version.window))
+            }
+            None => finding.doubt(key).map_or(Verdict::Clear(version), Verdict::Unknown),
         }
     }
 

@@ -1,12 +1,12 @@
 //! Boards and senders against a naive model, which goes through all results from the first for every question.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::prelude::*;
 use xorcast_model::{SegmentId, Window};
 use xorcast_warn::{
-    Advice, Board, Finding, Held, Notice, Place, Scope, Sender, Sentry, Sight, Subject, Terms, Topic, Version, View,
-    Witness,
+    Advice, Board, Finding, Held, Judgement, Notice, Place, Scope, Sender, Sentry, Sight, Subject, Terms, Topic,
+    Version, View,
 };
 
 const KEYS: [&str; 3] = ["a", "b,\"", ""];
@@ -18,13 +18,9 @@ const STALE_AFTER_S: i64 = 120;
 enum Load {
     Over,
     Fine,
-    /// It lacks no more than the alert allows.
-    NearlyWhole,
+    /// It has readings, and the rule does not clear it.
     Short,
-    Uncounted,
     Absent,
-    /// It has its readings, and the next schedule dropped it.
-    Dropped,
 }
 
 type Loads = [Load; 3];
@@ -47,8 +43,7 @@ enum Step {
 
 fn steps() -> impl Strategy<Value = Vec<Step>> {
     use Load::*;
-    let load =
-        prop::sample::select(&[Over, Over, Over, Fine, Fine, NearlyWhole, Short, Uncounted, Absent, Dropped][..]);
+    let load = prop::sample::select(&[Over, Over, Over, Fine, Fine, Fine, Short, Short, Short, Absent][..]);
     let loads = || prop::array::uniform3(load.clone());
     let step = prop_oneof![
         6 => prop::option::weighted(0.6, loads()).prop_map(Step::Close),
@@ -78,28 +73,30 @@ fn stale(island: Option<SegmentId>) -> Topic {
 
 /// Revision 0 is live.
 fn finding(index: i64, revision: u32, loads: Loads) -> Finding {
-    let (mut csv, mut shares) = (csv::Writer::from_writer(Vec::new()), BTreeMap::new());
+    let keys = |meant: &[Load]| {
+        BTreeSet::from_iter(KEYS.into_iter().zip(loads).filter(|it| meant.contains(&it.1)).map(|it| it.0.to_owned()))
+    };
+    let mut csv = csv::Writer::from_writer(Vec::new());
     csv.write_record(["kw", "k"]).unwrap();
-    for (key, load) in KEYS.into_iter().zip(loads) {
-        shares.extend(match load {
-            Load::Over => csv.write_record([&index.to_string(), key]).ok().map(|()| (key.into(), Some(0.5))),
-            Load::Fine | Load::Dropped => Some((key.into(), Some(0.0))),
-            Load::NearlyWhole => Some((key.into(), Some(0.05))),
-            Load::Short => Some((key.into(), Some(0.0501))),
-            Load::Uncounted => Some((key.into(), None)),
-            Load::Absent => None,
-        });
-    }
-    let names = KEYS.into_iter().zip(loads).filter(|it| it.1 != Load::Dropped).map(|it| it.0.into());
-    let names = names.chain(["another".into()]).collect();
+    keys(&[Load::Over]).iter().for_each(|key| csv.write_record([&index.to_string(), key]).unwrap());
     let version = Version { revision, gathered_unix_ms: (revision == 0).into(), ..Version::before(1, window(index)) };
-    let sight = Sight::Through(vec![Witness::Names("forecast".into(), names), Witness::Counts("load".into(), shares)]);
-    Finding { sight, ..Finding::read(version, revision > 1, &csv.into_inner().unwrap(), &terms()).unwrap() }
+    let sight = Sight::Judged(Judgement {
+        clear: keys(&[Load::Fine]),
+        doubts: keys(&[Load::Short]).into_iter().map(|key| (key, "it is short".into())).collect(),
+        heard: Some(keys(&[Load::Over, Load::Fine, Load::Short])),
+        ..Judgement::default()
+    });
+    Finding { sight, ..Finding::read(version, &csv.into_inner().unwrap(), &terms()).unwrap() }
+}
+
+/// Its results count readings of just these keys.
+fn hearing(keys: &[&str]) -> Sight {
+    Sight::Judged(Judgement { heard: Some(keys.iter().map(|&it| it.into()).collect()), ..Judgement::default() })
 }
 
 /// All keys fire, though the first has no readings.
 fn from_history(index: i64) -> Finding {
-    let sight = Sight::Through(vec![Witness::Counts("load".into(), [(KEYS[0].into(), Some(1.0))].into())]);
+    let sight = hearing(&[]);
     Finding { sight, ..finding(index, 1, [Load::Over; 3]) }
 }
 
@@ -206,12 +203,12 @@ impl Naive {
     fn level(&self, key: usize) -> (bool, usize) {
         let (mut is_firing, mut raised) = (false, 0);
         for (at, &(index, closed, loads)) in self.0.iter().enumerate() {
-            if self.0[..at].iter().any(|it| it.0 > index) || (closed - index) * WINDOW_S >= STALE_AFTER_S {
+            if self.0[..at].iter().any(|it| it.0 > index) {
                 continue;
             }
+            let clears = loads[key] == Load::Fine && (closed - index) * WINDOW_S < STALE_AFTER_S;
             raised += usize::from(!is_firing && loads[key] == Load::Over);
-            is_firing =
-                loads[key] == Load::Over || (is_firing && ![Load::Fine, Load::NearlyWhole].contains(&loads[key]));
+            is_firing = loads[key] == Load::Over || (is_firing && !clears);
         }
         (is_firing, raised)
     }
@@ -544,8 +541,7 @@ fn a_dismissed_key_is_raised_again_only_by_its_own_readings() {
 #[test]
 fn an_island_raises_nothing_for_a_key_of_which_it_has_no_readings() {
     let mut island = Judge::new(&Board::default(), 0, island_of(SegmentId(0)));
-    let shares = [(KEYS[0].into(), Some(1.0)), (KEYS[1].into(), None)].into();
-    let sight = Sight::Through(vec![Witness::Counts("load".into(), shares)]);
+    let sight = hearing(&[KEYS[1]]);
     island.look(1, Some(Finding { sight, ..finding(1, 0, [Load::Over; 3]) }));
     assert_eq!(Vec::from_iter(island.0.board.warnings().map(|it| it.0)), [&topic(KEYS[1])]);
 }
@@ -570,7 +566,7 @@ fn a_dismissed_warning_waits_for_a_later_window_and_a_removed_alert_ends_all() {
 fn an_alert_behind_an_empty_forecast_goes_stale() {
     let mut judge = Judge::new(&Board::default(), 0, Place::default());
     for index in 1..=2 {
-        let sight = Sight::Through(vec![Witness::Names("forecast".into(), [].into())]);
+        let sight = Sight::Judged(Judgement { blind: Some("forecast has no rows".into()), ..Judgement::default() });
         judge.look(index, Some(Finding { sight, ..finding(index, 1, [Load::Fine; 3]) }));
     }
     let firing = Vec::from_iter(judge.0.board.warnings().map(|it| (it.0, &it.1.figures["reason"][..])));
@@ -578,15 +574,34 @@ fn an_alert_behind_an_empty_forecast_goes_stale() {
 }
 
 #[test]
-fn a_condition_that_is_null_clears_nothing() {
+fn a_key_is_false_only_if_all_its_rows_are() {
     let (terms, version) = (Terms { when: Some("over".into()), ..terms() }, Version::before(1, window(1)));
-    let csv = b"k,over,n\na,True,5\nb,False,5\nc,,5\n";
-    let finding = Finding::read(version, false, csv, &terms).unwrap();
-    assert_eq!(finding.firing, [("a".into(), [("n".into(), "5".into())].into())].into());
-    let shares = ["a", "b", "c"].map(|key| (key.into(), Some(0.0))).into();
-    let mut sentry = Sentry::new(terms, window(0));
-    sentry.see(Finding { sight: Sight::Through(vec![Witness::Counts("it".into(), shares)]), ..finding });
-    assert_eq!(Vec::from_iter(sentry.unknown_keys(0).map(|it| it.0)), ["c"]);
+    let csv = b"k,over,n\na,False,4\na,True,5\nb,False,5\nc,,5\nc,False,5\n";
+    let Finding { firing, safe, undecided, .. } = Finding::read(version, csv, &terms).unwrap();
+    assert_eq!(firing, [("a".into(), [("n".into(), "5".into())].into())].into());
+    assert_eq!((safe, undecided), (["b".into()].into(), ["c".into()].into()));
+}
+
+#[test]
+fn unknown_keys_stand_while_the_next_result_is_judged_and_if_that_has_no_rows() {
+    let (mut sentry, first) = (Sentry::new(terms(), window(0)), finding(1, 1, [Load::Short, Load::Fine, Load::Absent]));
+    let blind = Sight::Judged(Judgement { blind: Some("it has no rows".into()), ..Judgement::default() });
+    let next = |sight| Finding { sight, ..finding(2, 1, [Load::Absent; 3]) };
+    for (finding, judged, unknown) in
+        [(first, 1, &KEYS[..1]), (next(Sight::Pending), 1, &KEYS[..1]), (next(blind), 2, &KEYS[..2])]
+    {
+        sentry.see(finding);
+        assert_eq!(sentry.judged_window(), Some(window(judged)));
+        assert_eq!(Vec::from_iter(sentry.unknown_keys(0).map(|it| it.0)), unknown);
+    }
+}
+
+#[test]
+fn an_island_whose_clock_is_not_confirmed_says_so_and_goes_on_raising() {
+    let mut island = Judge::new(&Board::default(), 99, island_of(SegmentId(0)));
+    island.0.sentries.get_mut("x").unwrap().clock_doubt = Some("its clock".into());
+    island.look(1, Some(finding(1, 0, [Load::Over, Load::Fine, Load::Fine])));
+    assert_eq!(Vec::from_iter(island.0.board.warnings().map(|it| it.0)), [&stale(Some(SegmentId(0))), &topic(KEYS[0])]);
 }
 
 #[test]
@@ -597,8 +612,8 @@ fn a_board_always_fits_the_log_and_says_so_if_warnings_do_not() {
         let rows = (0..keys).map(|key| format!("{},{}{}\n", &noise(key)[..8], noise(-key), noise(key + index)));
         let (csv, version) =
             ("k,kw\n".to_owned() + &String::from_iter(rows), finding(index, 1, [Load::Fine; 3]).version);
-        let sight = Sight::Through(Vec::new());
-        judge.look(index, Some(Finding { sight, ..Finding::read(version, false, csv.as_bytes(), &terms()).unwrap() }));
+        let sight = hearing(&[]);
+        judge.look(index, Some(Finding { sight, ..Finding::read(version, csv.as_bytes(), &terms()).unwrap() }));
         let sealed = judge.0.board.seal();
         let board = Board::open(Some(&sealed));
         assert!(sealed.len() < 250 << 10 && board.warnings().count() >= 12_000);

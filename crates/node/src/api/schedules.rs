@@ -54,6 +54,9 @@ pub struct SetSchedule {
     /// What lies ahead are forecasts in its tables. They are read as they are, and later ones run no window again.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub forecasts: Option<bool>,
+    /// The inputs for which its SQL gives NULL or a short count where they lack too much. Alerts rely on that. New SQL drops it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub handles_gaps: Option<Vec<String>>,
     /// How long after its window's close a result is kept. 0 is for ever, as by default.
     pub keep_s: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -199,6 +202,9 @@ pub struct Schedule {
     pub lookahead_s: u32,
     #[serde(default)]
     pub forecasts: bool,
+    /// Null if its author has not said.
+    #[serde(default)]
+    pub handles_gaps: Option<Vec<String>>,
     /// Null if its results are kept for ever.
     #[serde(default)]
     pub keep_s: Option<u64>,
@@ -210,7 +216,8 @@ pub struct Schedule {
     pub stuck_window: Option<String>,
 }
 
-/// A schedule whose SQL may need rows that its jobs do not read, and whose author has not said how far it reaches.
+/// A schedule whose SQL may need rows that its jobs do not read, and whose author has not said how far it reaches. Or an
+/// alert whose chain does not say when a warning may be cleared.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct UnprovedSchedule {
     pub schedule: String,

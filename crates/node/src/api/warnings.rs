@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub struct AlertOptions {
     /// The output column of which each value has a warning of its own. Empty text ends the alert.
     pub key_column: Option<String>,
-    /// The BOOLEAN column that says whether a row fires. By default, or with empty text, all do.
+    /// The BOOLEAN column that says whether a row fires. An alert needs one.
     pub when_column: Option<String>,
     /// The share of its readings that a key may lack, and still be cleared. By default 0.
     pub max_missing: Option<f64>,

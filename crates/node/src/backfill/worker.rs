@@ -67,8 +67,7 @@ impl Node {
                     Some(plan) => plan,
                     None => self.plan_for_here(input.query.clone()).await?,
                 };
-                let (pieces, conflicting_rows) =
-                    self.run_here(&input, plan, crate::small_queries::Patience::OfQuery).await?;
+                let (pieces, conflicting_rows) = self.run_here(&input, plan).await?;
                 Result::Ok((
                     pieces.iter().map(Blob::read_all).collect::<std::io::Result<Vec<_>>>()?.concat(),
                     conflicting_rows,

@@ -300,7 +300,8 @@ impl Node {
         let (table, window) = (format!("{RESULTS_PREFIX}{}", of.name), figures.label.window);
         let is_closed = window.close_unix_ms(of.schedule.window_s) <= setting.now_unix_ms;
         if figures.label.is_of_island && is_closed && setting.briefing.history.contains_key(&table) {
-            self.live.keep_live_page(PageId::new(&table, window, 0), sheet.csv.clone(), sheet.page_shares()).await;
+            let (id, segments) = (PageId::new(&table, window, 0), figures.label.segments.clone());
+            self.live.keep_live_page(id, sheet.csv.clone(), sheet.page_shares(), segments).await;
         }
         Ok(self.chains.keep(digest, Made { schedule: of.name.clone(), figures, sheet, recipe }))
     }

@@ -114,19 +114,19 @@ impl Node {
             for (window, rows) in self.not_ruled_out(&plan, &table, inputs.get(&table.name)).await? {
                 let (page, is_provisional) = match rows {
                     Rows::Live(made) => {
-                        (Page::Output(OutputFormat::Csv, made.sheet.csv.clone(), made.sheet.page_shares()), true)
+                        (Page::Output(OutputFormat::Csv, made.sheet.csv.clone(), made.sheet.page_shares(), None), true)
                     }
                     Rows::Kept { id, is_provisional } => (self.page_of_keys(id, &keys).await?, is_provisional),
                 };
                 match page {
                     Page::Chunks(stored) => stored.into_iter().try_for_each(keeper(own, &resources))?,
-                    Page::Output(_, text, _) if (text_bytes += text.len(), text_bytes).1 > TEXT_BYTES_MAX => {
+                    Page::Output(_, text, ..) if (text_bytes += text.len(), text_bytes).1 > TEXT_BYTES_MAX => {
                         return Err(Error::invalid(format!(
                             "it would read over {} MiB of results on one box",
                             TEXT_BYTES_MAX >> 20
                         )));
                     }
-                    Page::Output(format, text, shares) => {
+                    Page::Output(format, text, shares, _) => {
                         let result =
                             Bundled { window, revision: 0, member: 0, is_provisional, dropped_columns: Vec::new() };
                         files.push(Output { result, format, text, shares });
@@ -167,7 +167,7 @@ impl Node {
 
     async fn page_of_keys(&self, id: PageId, keys: &Arc<Keys>) -> Result<Page> {
         let page = self.live.read_page(id).await.ok_or_else(|| Error::unavailable("its history has just changed"))?;
-        let (Page::Output(OutputFormat::Csv, text, shares), keys) = (page.clone(), keys.clone()) else {
+        let (Page::Output(OutputFormat::Csv, text, shares, _), keys) = (page.clone(), keys.clone()) else {
             return Ok(page);
         };
         let narrow = |(text, mut shares): (Bytes, PageShares), (column, values): (&String, &BTreeSet<String>)| {
@@ -179,7 +179,7 @@ impl Node {
             (keep_rows(&text, place, values).into(), shares)
         };
         let (text, shares) = self.cpu.brief(move || keys.iter().fold((text, shares), narrow)).await;
-        Ok(Page::Output(OutputFormat::Csv, text, shares))
+        Ok(Page::Output(OutputFormat::Csv, text, shares, None))
     }
 
     /// For this box's segment to keep.
@@ -189,7 +189,7 @@ impl Node {
             let output = Bytes::from(self.output_of(&job, 0)?.pieces.try_collect::<Vec<_>>().await?.concat());
             let shares =
                 if id.has_shares() { self.share_column_of(&job, output.clone()).await? } else { PageShares::default() };
-            return Ok(Page::Output(job.format, output, shares));
+            return Ok(Page::Output(job.format, output, shares, None));
         }
         let (mut chunks, mut after) = (Vec::new(), None);
         loop {

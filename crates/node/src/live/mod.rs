@@ -16,7 +16,7 @@ use xorcast_catalog::{Label, NamedFile, RankedSchedule, Source};
 use xorcast_live::{Figures, NoFigures, Question};
 use xorcast_model::engine::OutputFormat;
 
-pub(crate) use self::chain::{Chains, Made, Recipe, Rows};
+pub(crate) use self::chain::{Chains, Made, Rows};
 use crate::{Error, ErrorKind, Node, OutputFile, Result, api};
 
 const PIECE_BYTES: u64 = 64 << 10;

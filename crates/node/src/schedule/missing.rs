@@ -86,17 +86,7 @@ impl Node {
             try_join(self.catalog.schedules(self.deadline()), self.catalog.baselines(job.id.clone(), self.deadline()))
                 .await?;
         let coverage = job.schedule.as_ref().and_then(|name| schedules.get(name)?.coverage.as_ref());
-        self.compare_counts(job, coverage, &baselines, Evidence::share).await
-    }
-
-    /// For an all-clear: no key lacks more than its share.
-    pub(crate) async fn missing_by(
-        &self,
-        job: &Job,
-        coverage: Option<&Coverage>,
-        baselines: &Baselines,
-    ) -> Result<api::Missing> {
-        self.compare_counts(job, coverage, baselines, Evidence::share_at_most).await
+        self.compare_counts(job, coverage, &baselines).await
     }
 
     async fn compare_counts(
@@ -104,7 +94,6 @@ impl Node {
         job: &Job,
         coverage: Option<&Coverage>,
         baselines: &Baselines,
-        share_of_key: fn(Evidence, u64, Usual) -> Option<f64>,
     ) -> Result<api::Missing> {
         let overall = |missing_share| api::Missing { missing_share, key_column: None, keys: Vec::new() };
         let missing_share = baselines.share_of_rows(job);
@@ -153,10 +142,7 @@ impl Node {
         let (evidence, moved) = moves.map_or((evidence, None), |it| it.leave(evidence, own.total(), usual_total));
         let keys = keys.into_iter().map(|key| {
             let usual = Usual { alike: most(&tallies, key), other: most(&other_tallies, key), moved };
-            api::KeyShare {
-                key: key.to_owned(),
-                missing_share: share_of_key(evidence, own.get(key).unwrap_or(0), usual),
-            }
+            api::KeyShare { key: key.to_owned(), missing_share: evidence.share(own.get(key).unwrap_or(0), usual) }
         });
         Ok(api::Missing { missing_share, key_column: Some(coverage.key.clone()), keys: keys.collect() })
     }

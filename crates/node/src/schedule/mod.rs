@@ -63,6 +63,7 @@ impl Node {
             lookback_s,
             lookahead_s,
             forecasts,
+            handles_gaps,
             keep_s,
             alert,
         } = request;
@@ -103,7 +104,8 @@ impl Node {
         let beyond_s = [reach.lookback_s, reach.lookahead_s.unwrap_or(0)];
         let (window_s, step_s) = self.window_lengths(&tables, every_s, beyond_s).await?;
         let results = result_notes::to_keep(results);
-        let reach = Reach { step_s: Some(step_s).filter(|&it| it != window_s), results, ..reach };
+        let handled_gaps = self.handled_gaps(handles_gaps, (&sql, &tables), earlier.as_ref())?;
+        let reach = Reach { step_s: Some(step_s).filter(|&it| it != window_s), results, handled_gaps, ..reach };
         let header = match format {
             OutputFormat::Csv => plan.output_header,
             OutputFormat::Parquet => self.plan_sql(&sql, OutputFormat::Csv).await?.0.output_header,
@@ -145,12 +147,7 @@ impl Node {
         };
         let (columns, by) = (result_notes::forms_for_readers(&plan.result_columns, &before), self.stamp(who));
         let change = ScheduleChange::Set { name, schedule, priority, reach, columns, by };
-        warnings::check_chains(&set, &all)?;
-        if set.schedule.alert.is_some() {
-            let mut query = self.query(&set.schedule.sql, format).await?;
-            self.add_result_tables(&mut query).await?;
-            self.check_alert_test(&set.schedule, query).await?;
-        }
+        self.check_chains(&set, &all).await?;
         self.propose(Command::Schedules(change).as_of(seen)).await?;
         Ok(view(set, None))
     }
@@ -283,6 +280,7 @@ fn view(RankedSchedule { name, schedule, rank, reach }: RankedSchedule, stuck: O
         lookback_s: reach.lookback_s,
         lookahead_s: reach.lookahead_s.unwrap_or(0),
         forecasts: reach.forecast_s().is_some(),
+        handles_gaps: reach.handled_gaps.map(Vec::from_iter),
         keep_s: schedule.keep_s,
         not_live: None,
         alert,

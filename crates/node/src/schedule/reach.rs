@@ -100,8 +100,8 @@ impl Node {
     /// Those of an earlier release, and those whose proof rested on another schedule's SQL, which has changed.
     /// Until an upgrade is finalized, the log could not record the operator's answer.
     pub async fn unproved_schedules(&self) -> Result<Vec<api::UnprovedSchedule>> {
-        let mut found = Vec::new();
         let all = self.catalog.ranked_schedules(self.deadline()).await?;
+        let mut found = self.unstated_alerts(&all).await?;
         for of in all.iter().filter(|it| !it.reach.results.is_empty()) {
             let mut present = ResultColumns::new();
             for below in

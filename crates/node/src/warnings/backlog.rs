@@ -1,49 +1,83 @@
-//! Which of a schedule's earlier results lack rows that are on their way. A box that returns sends its newest window first.
+//! What the log says of the boxes that a schedule's earlier results lack. `xorcast_warn::growing_windows` decides.
 
 use std::collections::BTreeSet;
 
-use xorcast_catalog::{Schedule, State, WindowShortfalls, scheduled_id, window_after};
-use xorcast_model::{NodeId, Window};
+use xorcast_catalog::{Job, State, schedule_behind, window_after};
+use xorcast_model::{Grid, NodeId, Window};
+use xorcast_warn::{Past, Terms, growing_windows};
+
+use super::pinned::job_of;
+use super::statements::chain;
 
 pub(super) struct Backlog<'a> {
     state: &'a State,
+    grid: &'a Grid,
     name: &'a str,
-    schedule: Option<Schedule>,
-    /// The newest result lacks these too, so its own counts hold their keys.
-    still_away: BTreeSet<NodeId>,
+    window_s: u32,
+    /// Those of readings, at any depth below it.
+    tables: BTreeSet<String>,
 }
 
 impl<'a> Backlog<'a> {
-    /// `read` has the windows and revisions that a job read of this schedule.
-    pub fn of(state: &'a State, name: &'a str, read: &[(Window, u32)]) -> Self {
-        let newest = read.iter().max().and_then(|&(window, revision)| state.job(&scheduled_id(name, window, revision)));
-        let schedule = state.schedules().remove(name);
-        Self { state, name, schedule, still_away: newest.map(|it| it.pin.gaps.missing_boxes).unwrap_or_default() }
+    pub fn of(state: &'a State, grid: &'a Grid, name: &'a str) -> Self {
+        let (all, of) = (state.ranked_schedules(), state.schedule(name));
+        let below = of.into_iter().flat_map(|of| chain(of, &all)).flat_map(|it| &it.schedule.tables);
+        let tables = below.filter(|it| schedule_behind(it).is_none() && state.input().expects_receipts(it)).cloned();
+        Self { state, grid, name, window_s: of.map_or(1, |it| it.schedule.window_s), tables: tables.collect() }
     }
 
-    /// Whether that result lacks rows that the grid has, or that a box which is back still owes.
-    pub fn may_add_to(&self, window: Window, revision: u32) -> bool {
-        let Some(job) = self.state.job(&scheduled_id(self.name, window, revision)) else { return true };
-        let is_back = |via: Option<NodeId>| via.is_none_or(|it| !self.still_away.contains(&it));
-        let is_owed = |it: &WindowShortfalls| {
-            it.sources.iter().any(|(_, then)| is_back(then.via))
-                && self
-                    .state
-                    .input()
-                    .wholeness(&it.table, it.window, true)
-                    .shortfalls
-                    .iter()
-                    .any(|now| is_back(now.1.via))
+    /// Among those that a job looks back on, in this table of the schedule's results.
+    pub fn growing_windows(&self, reader: &Job, table: &str, terms: &Terms) -> BTreeSet<Window> {
+        let (Some(gaps), Some((_, own))) = (reader.pin.gaps.results.get(table), reader.slot()) else {
+            return [].into();
         };
-        let gaps = &job.pin.gaps;
-        job.since_pin.later_rows > 0 || gaps.leaves_out_files() || gaps.shortfalls.iter().any(is_owed)
+        let first = gaps.provisional.first().into_iter().chain(gaps.missing.first()).min().copied().unwrap_or(own);
+        let (read, step_s) = (&reader.pin.results[table].read, i64::from(self.window_s));
+        let lacking_in = |window| {
+            let revision = read[read.binary_search_by(|it| Window::cmp(&window, &it.0)).ok()?].1;
+            Some(job_of(self.state, self.name, window, revision)?.pin.gaps.missing_boxes)
+        };
+        let mut next_began = self.began(own);
+        let past = |window| {
+            let owing = self.owing(window);
+            let unread = match gaps.missing.contains(&window) {
+                true => &owing | &self.boxes_with_files(window),
+                false => gaps.provisional.contains(&window).then(|| lacking_in(window)).flatten().unwrap_or_default(),
+            };
+            let mut jobs = self.state.revisions(self.name, window).filter(|it| it.output().is_some());
+            let then = jobs.find(|it| next_began.is_none_or(|next| it.pin.position < next));
+            let lacked = then.map_or_else(|| self.grid.nodes().collect(), |it| it.pin.gaps.missing_boxes.clone());
+            next_began = self.began(window).into_iter().chain(next_began).min();
+            Past { window, lacked, unread, owing }
+        };
+        let windows = (1..).map(|back| window_after(own, -back * step_s)).take_while(|&it| it >= first);
+        let away = self.owing(window_after(reader.own_end(), -step_s).max(own));
+        growing_windows(windows.map(past), &away, self.window_s, terms.stale_after_ms)
     }
 
-    /// Whether a window that had no result is to get one.
-    pub fn has_rows_for(&self, window: Window) -> bool {
-        self.schedule.as_ref().filter(|it| it.from <= window).is_some_and(|it| {
-            let span = window..window_after(window, it.window_s.into());
-            it.tables.iter().any(|table| self.state.input().first_filled(table, span.clone()).is_some())
-        })
+    /// Where the log was when the window first ran.
+    fn began(&self, window: Window) -> Option<u64> {
+        self.state.revisions(self.name, window).last().map(|it| it.pin.position)
+    }
+
+    /// A window that has expired will not run again.
+    fn kept(&self, window: Window) -> impl Iterator<Item = (&String, Window)> {
+        let span = window..window_after(window, self.window_s.into());
+        let all = self.tables.iter().flat_map(move |table| {
+            self.state.windows_read(table, &[].into(), Some(&span)).into_iter().map(move |it| (table, it))
+        });
+        all.filter(|&(table, it)| !self.state.input().window(table, it).is_expired)
+    }
+
+    fn owing(&self, window: Window) -> BTreeSet<NodeId> {
+        let shortfalls =
+            self.kept(window).flat_map(|(table, it)| self.state.input().wholeness(table, it, true).shortfalls);
+        shortfalls.filter_map(|it| it.1.via).collect()
+    }
+
+    fn boxes_with_files(&self, window: Window) -> BTreeSet<NodeId> {
+        self.kept(window)
+            .flat_map(|(table, it)| self.state.input().boxes_with_files(table, it..window_after(it, 1)))
+            .collect()
     }
 }

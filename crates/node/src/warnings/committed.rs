@@ -1,17 +1,19 @@
 //! The leader's findings: an alert's newest committed result, and the very results that it was made from.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
-use xorcast_catalog::{Job, Leadership, State, schedule_behind, scheduled_id};
+use xorcast_catalog::{Job, Leadership, State, schedule_behind};
 use xorcast_model::Window;
 use xorcast_model::engine::OutputFormat;
-use xorcast_warn::{Finding, Version};
+use xorcast_warn::Version;
 
-use super::evidence::Inquiry;
 use super::ground::Ground;
+use super::inquiry::Inquiry;
 use super::live;
 use super::options::terms_of;
+use super::pinned::job_of;
 use super::watch::Post;
 use crate::{Error, ErrorKind, Node, Result};
 
@@ -28,12 +30,10 @@ pub(super) fn newest(state: &State, name: &str) -> Option<(Window, u32)> {
 /// A result that takes long to judge is finished all the same, or revisions that come faster would starve the alert.
 pub(super) async fn follow(node: &Node, mut lead: Leadership, post: Post<'_>) {
     let (name, Some(terms), mut judged) = (&post.of.name, terms_of(&post.of.schedule), None) else { return };
-    let mut inquiry =
-        Inquiry { node, all: post.all, terms: &terms, lead: Some(lead.clone()), histories: Default::default() };
+    let mut inquiry = Inquiry::new(node, post.of, post.all, &terms, Some(lead.clone()));
     loop {
-        // Shares that were unknown may be known once the leader has examined the counts.
-        let newest = lead.state(|state| Some((newest(state, name)?, state.stamp_of_examinations())));
-        let Some(&((window, _), _)) = newest.as_ref().filter(|_| newest != judged) else {
+        let newest = lead.state(|state| newest(state, name));
+        let Some((window, _)) = newest.filter(|_| newest != judged) else {
             tokio::join!(lead.changed(), sleep(LOOK_INTERVAL));
             continue;
         };
@@ -53,26 +53,24 @@ pub(super) async fn follow(node: &Node, mut lead: Leadership, post: Post<'_>) {
 }
 
 async fn judge(inquiry: &mut Inquiry<'_>, lead: &Leadership, post: &Post<'_>, window: Window) -> Result<()> {
-    let (node, terms, name) = (inquiry.node, inquiry.terms, post.of.name.clone());
+    let name = post.of.name.clone();
     let found = lead.study(move |state| {
-        let job = state.job(&state.result(&name, window)?.id)?;
-        let is_revision = state.revisions(&name, window).any(|it| it.revision < job.revision && it.output().is_some());
-        Some((leaves_out_forecasts(state, &job), job, is_revision))
+        let job = state.result(&name, window)?.into_owned();
+        Some((leaves_out_forecasts(state, &job), job))
     });
-    let (lacks_table, job, is_revision) = found.await.ok_or_else(|| Error::unavailable("its result has gone"))?;
-    if job.since_pin.is_void || job.format != OutputFormat::Csv {
-        return Err(Error::invalid(format!("{} is void, or from before the alert was set", job.id)));
+    let (lacks_table, job) = found.await.ok_or_else(|| Error::unavailable("its result has gone"))?;
+    if job.sql != post.of.schedule.sql || job.format != OutputFormat::Csv {
+        return Err(Error::invalid(format!("{} is from before the alert was set as it is", job.id)));
     }
-    let version = Version { revision: job.revision, ..Version::before(terms.defined_unix_ms, window) };
-    let ground = Ground::Committed(lead.clone(), post.of.name.clone(), window, job.revision);
-    let (csv, own) = (ground.text(node, &[]).await?, terms.clone());
-    let read = node.cpu.brief(move || Finding::read(version, is_revision, &csv, &own));
-    let finding = read.await.map_err(Error::invalid)?;
+    let version = Version { revision: job.revision, ..Version::before(inquiry.terms.defined_unix_ms, window) };
+    let ground = Ground::Committed(post.of.name.clone(), window, job.revision);
+    let finding = inquiry.read(&ground, version).await?;
     post.tell(|it| it.see(finding.clone()));
     // A file of weather lies on one segment, but every box has a copy for live results.
-    let finding = match if lacks_table { node.made_live(&post.of.name, Some(window)).await.ok() } else { None } {
+    let made = if lacks_table { inquiry.node.made_live(&post.of.name, Some(window)).await.ok() } else { None };
+    let finding = match made {
         Some(made) => finding.helped_by(live::read(inquiry, made).await?),
-        None => Finding { sight: inquiry.sight(ground).await?, ..finding },
+        None => inquiry.judge(ground, finding).await?,
     };
     post.tell(|it| it.see(finding));
     Ok(())
@@ -80,9 +78,17 @@ async fn judge(inquiry: &mut Inquiry<'_>, lead: &Leadership, post: &Post<'_>, wi
 
 /// Whether it, or a result of its own time behind it, reads results and had to leave files out.
 fn leaves_out_forecasts(state: &State, job: &Job) -> bool {
-    job.pin.results.iter().any(|(table, pinned)| {
-        let own = pinned.read.iter().filter(|it| job.windows.last() <= Some(&it.0));
-        let read = |&(window, revision): &_| state.job(&scheduled_id(schedule_behind(table)?, window, revision));
-        job.pin.gaps.leaves_out_files() || own.filter_map(read).any(|it| leaves_out_forecasts(state, &it))
-    })
+    let (mut ahead, mut seen) = (vec![job.clone()], BTreeSet::new());
+    while let Some(job) = ahead.pop() {
+        for (table, pinned) in &job.pin.results {
+            if job.pin.gaps.leaves_out_files() {
+                return true;
+            }
+            let name = schedule_behind(table).unwrap_or_default();
+            let own = pinned.read.iter().filter(|it| job.windows.last() <= Some(&it.0));
+            let new = own.filter(|&&it| seen.insert((name.to_owned(), it)));
+            ahead.extend(new.filter_map(|&(window, revision)| job_of(state, name, window, revision)));
+        }
+    }
+    false
 }

@@ -8,8 +8,8 @@ use tokio::time::sleep;
 use xorcast_model::Moment;
 use xorcast_warn::{Finding, Version};
 
-use super::evidence::Inquiry;
 use super::ground::Ground;
+use super::inquiry::Inquiry;
 use super::options::terms_of;
 use super::watch::Post;
 use crate::live::Made;
@@ -19,9 +19,15 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) async fn follow(node: &Node, post: Post<'_>) {
     let (schedule, Some(terms), mut judged) = (&post.of.schedule, terms_of(&post.of.schedule), None) else { return };
-    let mut inquiry = Inquiry { node, all: post.all, terms: &terms, lead: None, histories: Default::default() };
+    let mut inquiry = Inquiry::new(node, post.of, post.all, &terms, None);
+    let mut clock_doubt = None;
     loop {
         sleep(LOOK_INTERVAL).await;
+        // By a clock that is slow, no window would ever be overdue.
+        let doubt = node.grid_unix_ms().await.err().map(|error| format!("its clock is not confirmed: {error}"));
+        if std::mem::replace(&mut clock_doubt, doubt) != clock_doubt {
+            post.tell(|it| it.clock_doubt.clone_from(&clock_doubt));
+        }
         let window = Moment::new(node.best_unix_ms() - i64::from(schedule.grace_ms), schedule.window_s).closed;
         if window < schedule.from {
             continue;
@@ -42,9 +48,9 @@ pub(super) async fn follow(node: &Node, post: Post<'_>) {
 }
 
 pub(super) async fn read(inquiry: &mut Inquiry<'_>, made: Arc<Made>) -> Result<Finding> {
-    let (label, csv, terms) = (&made.figures.label, made.sheet.csv.clone(), inquiry.terms.clone());
-    let version =
-        Version { gathered_unix_ms: label.as_of_unix_ms, ..Version::before(terms.defined_unix_ms, label.window) };
-    let finding = inquiry.node.cpu.brief(move || Finding::read(version, false, &csv, &terms)).await;
-    Ok(Finding { sight: inquiry.sight(Ground::Live(made)).await?, ..finding.map_err(Error::invalid)? })
+    let (label, defined_unix_ms) = (&made.figures.label, inquiry.terms.defined_unix_ms);
+    let version = Version { gathered_unix_ms: label.as_of_unix_ms, ..Version::before(defined_unix_ms, label.window) };
+    let ground = Ground::Live(made);
+    let finding = inquiry.read(&ground, version).await?;
+    inquiry.judge(ground, finding).await
 }

@@ -1,12 +1,11 @@
 //! What `schedule set` takes for an alert.
 
 use xorcast_archive::place_of;
-use xorcast_catalog::{Alert, RankedSchedule, Rule, Schedule};
-use xorcast_model::engine::{OutputFormat, Query};
+use xorcast_catalog::{Alert, Rule, Schedule};
+use xorcast_model::engine::OutputFormat;
 use xorcast_schedule::Deadline;
 use xorcast_warn::Terms;
 
-use super::{chain, counting};
 use crate::{Error, ErrorKind, Node, Result, api};
 
 const MILLION: f64 = 1e6;
@@ -67,29 +66,6 @@ pub(crate) fn alert_of(
     }))
 }
 
-/// With this schedule set, every alert must still be able to tell a key that is clear from one whose readings are missing.
-pub(crate) fn check_chains(set: &RankedSchedule, others: &[RankedSchedule]) -> Result<()> {
-    let all = Vec::from_iter(others.iter().filter(|it| it.name != set.name).chain([set]).cloned());
-    for of in &all {
-        let Some(Alert { key, when, .. }) = &of.schedule.alert else { continue };
-        let (chain, name) = (chain(of, &all), &of.name);
-        let is_counted = chain.iter().skip(when.is_none().into()).any(|it| counting(&it.schedule, key).is_some());
-        if is_counted || chain.iter().all(|it| it.name != set.name) {
-            continue;
-        }
-        let advice = match chain[1..].last() {
-            Some(base) => {
-                format!("set a schedule that it reads, such as {:?}, with --key {key} --count COLUMN", base.name)
-            }
-            None => format!("give a row for every key, with --when COLUMN --key {key} --count COLUMN"),
-        };
-        return Err(Error::invalid(format!(
-            "alert {name:?} could not tell a {key} that is clear from one whose readings are missing: {advice}"
-        )));
-    }
-    Ok(())
-}
-
 pub(crate) fn options_of(schedule: &Schedule) -> Option<api::AlertOptions> {
     let Terms { key, when, missing_max, stale_after_ms, .. } = terms_of(schedule)?;
     Some(api::AlertOptions {
@@ -109,18 +85,6 @@ pub(super) fn terms_of(schedule: &Schedule) -> Option<Terms> {
 }
 
 impl Node {
-    /// Without `--when`, a key's absence must show that it has passed the test.
-    pub(crate) async fn check_alert_test(&self, schedule: &Schedule, query: Query) -> Result<()> {
-        let Some(Alert { key, when: None, .. }) = schedule.alert.clone() else { return Ok(()) };
-        let plan = self.examine_query(&query, move |it, query| it.plan_decided_keys(query, &key).map(drop)).await;
-        plan.map_err(|error| {
-            Error::invalid(format!(
-                "the alert needs --when COLUMN: {error}. Give a row for every key, with a LEFT JOIN and a column such as \
-                 `CASE WHEN bool_or(kw > rating) THEN true WHEN count(kw > rating) = count(*) THEN false END AS is_over`"
-            ))
-        })
-    }
-
     pub(super) fn check_has_warnings(&self) -> Result<()> {
         let refusal = || Error::new(ErrorKind::NotNow, "warnings need the upgrade to be finalized");
         self.catalog.rules().has(Rule::Warnings).then_some(()).ok_or_else(refusal)

@@ -124,7 +124,7 @@ fn describe(view: &View) -> api::Warnings {
         api::Alert {
             schedule: name.clone(),
             key_column: sentry.terms.key.clone(),
-            window: sentry.version().map(|it| it.window.to_string()),
+            window: sentry.judged_window().map(|it| it.to_string()),
             stale: view.board.warnings().any(|it| is_stale(name, it.0)),
             trouble: sentry.trouble().cloned(),
             unknown_count: (unknown_keys.len() + unknown.count()) as u64,

@@ -3,8 +3,6 @@
 mod bounds;
 mod sample;
 
-pub use self::bounds::instant;
-
 use std::collections::BTreeMap;
 
 use arrow::datatypes::{FieldRef, Schema};

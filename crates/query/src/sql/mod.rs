@@ -71,7 +71,6 @@ use self::postgres::quotients::{self, Roundings};
 pub use arithmetic::checked;
 pub use bounds::{USUAL_ROW_BYTES_MAX, copied_constant_bytes, may_swell};
 pub use catalog::SESSION;
-pub use coalesce::NAME as COALESCE;
 pub use functions::canonical_floats;
 pub use guards::can_fail;
 pub use keys::with_copies;
@@ -98,24 +97,8 @@ pub struct Compiled {
     pub lookups: Vec<String>,
 }
 
-/// Changes a plan that has its types, and its header.
-pub type Rewrite<'a> = &'a dyn Fn(LogicalPlan, &mut Vec<String>, &[&Table]) -> Result<LogicalPlan>;
-
-pub fn as_written(plan: LogicalPlan, _: &mut Vec<String>, _: &[&Table]) -> Result<LogicalPlan> {
-    Ok(plan)
-}
-
-/// Before the steps that only running it needs.
-pub struct Optimized<'a> {
-    pub plan: LogicalPlan,
-    pub tables: Vec<&'a Table>,
-    header: Vec<String>,
-    notes: Vec<Option<ColumnNote>>,
-}
-
-pub fn optimized<'a>(query: &Query, tables: &'a [Table], rewrite: Rewrite) -> Result<Optimized<'a>> {
-    let (plan, mut header, tables, roundings) = analyze(query, tables)?;
-    let plan = rewrite(plan, &mut header, &tables)?;
+pub fn compile(query: &Query, tables: &[Table]) -> Result<Compiled> {
+    let (plan, header, tables, roundings) = analyze(query, tables)?;
     let passes = [time::microseconds::apply, comparisons::apply, layers::apply, correlated::apply, semantics::apply];
     let plan = passes.iter().try_fold(plan, |plan, pass| pass(plan))?;
     let note = |(field, roundings): (&FieldRef, Roundings)| match field.data_type() {
@@ -124,11 +107,6 @@ pub fn optimized<'a>(query: &Query, tables: &'a [Table], rewrite: Rewrite) -> Re
     };
     let notes = plan.schema().fields().iter().zip(roundings).map(note).take(header.len()).collect();
     let plan = optimizer::optimize(bounds::on_calls(time::zones::in_output(plan)?)?, query.now_unix_ms)?;
-    Ok(Optimized { plan, tables, header, notes })
-}
-
-pub fn compile(query: &Query, tables: &[Table], rewrite: Rewrite) -> Result<Compiled> {
-    let Optimized { plan, tables, header, notes } = optimized(query, tables, rewrite)?;
     let (plan, order) = order::of_output(guards::apply(plan)?)?;
     let plan = keys::apply(bounds::on_operators(plan)?, &tables)?;
     let lookups = tables.iter().map(|table| table.info()).filter(|it| it.is_lookup).map(|it| it.name).collect();

@@ -174,8 +174,8 @@ pub fn result_places(table: &Table, header: &[u8]) -> Result<Vec<Option<usize>>>
     Ok(names.iter().map(|name| field_named(table, name).map(|(column, _)| column)).collect())
 }
 
-/// The first of these columns that [`read_result`] would fill with NULLs, since an earlier query wrote the output.
-pub fn lacking_column(table: &Table, columns: &[usize], format: OutputFormat, output: Bytes) -> Result<Option<String>> {
+/// The first column that [`read_result`] would fill with NULLs, since an earlier query wrote the output.
+pub fn lacking_column(table: &Table, format: OutputFormat, output: Bytes) -> Result<Option<String>> {
     let places = match format {
         OutputFormat::Csv => result_places(table, &output)?,
         OutputFormat::Parquet => {
@@ -184,9 +184,9 @@ pub fn lacking_column(table: &Table, columns: &[usize], format: OutputFormat, ou
             names.iter().map(|name| field_named(table, name).map(|(column, _)| column)).collect()
         }
     };
-    let first_added = field_named(table, WINDOW_START).map_or(usize::MAX, |(column, _)| column);
-    let lacking = columns.iter().find(|&&it| it < first_added && !places.contains(&Some(it)));
-    Ok(lacking.map(|&it| table.schema().field(it).name().clone()))
+    let first_added = field_named(table, WINDOW_START).map_or(0, |(column, _)| column);
+    let lacking = (0..first_added).find(|&it| !places.contains(&Some(it)));
+    Ok(lacking.map(|it| table.schema().field(it).name().clone()))
 }
 
 /// Every column of a CSV result is text.

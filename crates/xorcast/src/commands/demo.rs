@@ -1,5 +1,6 @@
 //! `xorcast demo`.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
@@ -7,8 +8,8 @@ use anyhow::{Context, Result, ensure};
 use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
 use serde::de::DeserializeOwned;
-use xorcast_model::Shuffle;
 use xorcast_model::engine::OutputFormat;
+use xorcast_model::{Shuffle, Window};
 use xorcast_net::Airtime;
 use xorcast_node::api::{
     AlertOptions, CreateTable, DropTable, Job, JobState, LiveQuery, LiveSchedule, Phase, RemoveSchedule, ResultQuery,
@@ -30,6 +31,7 @@ const LINES_SHOWN: usize = 3;
 const ISLAND_POLL: Duration = Duration::from_millis(100);
 const SCHEDULE: &str = "load";
 const ALERT: &str = "overload";
+const FEEDERS: &str = "feeders";
 const KEY: &str = "feeder_id";
 const PEAK: &str = "feeder_peak_kw";
 /// Of the highest load on the segment that is cut off.
@@ -54,6 +56,12 @@ struct Outcome {
     label: String,
     seconds: f64,
     airtime: Airtime,
+}
+
+#[derive(serde::Deserialize)]
+struct FeederMinute {
+    feeder_id: String,
+    meters: u64,
 }
 
 struct Stage<'a> {
@@ -258,15 +266,41 @@ impl Stage<'_> {
         ))
     }
 
+    /// The made-up grid has no list of meters but the result of all its files.
+    async fn list_meters(&self) -> Result<()> {
+        let path = self.output.with_file_name("feeders.csv");
+        let mut most = BTreeMap::new();
+        for row in csv::Reader::from_path(self.output)?.deserialize() {
+            let FeederMinute { feeder_id, meters } = row?;
+            most.entry(feeder_id).and_modify(|it| *it = meters.max(*it)).or_insert(meters);
+        }
+        let rows = most.iter().map(|(feeder, meters)| format!("{feeder},{meters}")).join("\n");
+        std::fs::write(&path, format!("{KEY},due\n{rows}\n"))?;
+        let statement = format!("CREATE TABLE {FEEDERS} ({KEY} VARCHAR, due BIGINT) WITH (lookup = true)");
+        self.client.post::<Table>("/v1/tables", &CreateTable { statement }).await?;
+        self.client.ingest_dealt(FEEDERS, Window::UNTIMED, &[input::scan(&path)?], |_, _| ()).await.map(drop)
+    }
+
     async fn set_alert(&self, rating_kw: f64) -> Result<Schedule> {
+        self.list_meters().await?;
         let sql = format!(
-            "SELECT {KEY}, max({PEAK}) > {rating_kw} AS is_over, max({PEAK}) AS peak_kw, sum(readings) AS readings \
-             FROM results.{SCHEDULE} GROUP BY 1"
+            "SELECT {KEY}, max({PEAK}) > {rating_kw} AS is_over, max({PEAK}) AS peak_kw, min(meters) AS meters, due \
+             FROM {FEEDERS} LEFT JOIN results.{SCHEDULE} USING ({KEY}) GROUP BY {KEY}, due"
         );
-        let (key_column, when_column) = (Some(KEY.to_owned()), Some("is_over".into()));
-        let alert = Some(AlertOptions { key_column: key_column.clone(), when_column, ..Default::default() });
-        let (name, from, count_column) = (ALERT.into(), Some(WINDOW.to_string()), Some("readings".into()));
-        let schedule = SetSchedule { name, sql, from, key_column, count_column, alert, ..Default::default() };
+        let [key_column, when_column, count_column, expected_column] =
+            [KEY, "is_over", "meters", "due"].map(|it| Some(it.to_owned()));
+        let schedule = SetSchedule {
+            name: ALERT.into(),
+            sql,
+            from: Some(WINDOW.to_string()),
+            alert: Some(AlertOptions { key_column: key_column.clone(), when_column, ..Default::default() }),
+            key_column,
+            count_column,
+            expected_column,
+            lookback_s: Some(0),
+            handles_gaps: Some(vec![FEEDERS.into(), format!("results.{SCHEDULE}")]),
+            ..Default::default()
+        };
         Ok(self.client.post("/v1/schedules", &schedule).await?)
     }
 

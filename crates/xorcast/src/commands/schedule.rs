@@ -60,6 +60,9 @@ pub enum Command {
         /// What lies ahead are forecasts, such as the weather's. They are read as they are, and later ones run no window again
         #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
         forecasts: Option<bool>,
+        /// Your word to alerts that the SQL gives NULL or a short count where this input lacks too much. Repeat it for each, or give '' for none. New SQL drops it
+        #[arg(long, value_name = "INPUT")]
+        handles_gaps: Option<Vec<String>>,
         /// Delete each result this long after its window's close, for good. 0 keeps them for ever [default: 0]
         #[arg(long, value_name = "SECONDS")]
         keep: Option<u64>,
@@ -161,6 +164,7 @@ pub async fn execute(command: Command) -> Result<()> {
             lookback,
             lookahead,
             forecasts,
+            handles_gaps,
             keep,
             alert,
         } => {
@@ -179,6 +183,7 @@ pub async fn execute(command: Command) -> Result<()> {
                 lookback_s: lookback,
                 lookahead_s: lookahead,
                 forecasts,
+                handles_gaps,
                 keep_s: keep,
                 alert: alert.options(),
             };

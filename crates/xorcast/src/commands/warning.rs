@@ -70,7 +70,7 @@ pub struct AlertArgs {
     /// Make it an alert: each value of this output column in the newest result has a warning. '' ends that
     #[arg(long, value_name = "COLUMN")]
     alert: Option<String>,
-    /// Only the rows fire in which this BOOLEAN column is true [default: all rows]
+    /// An alert's BOOLEAN column: true raises a row's key, false may clear it, and NULL does neither
     #[arg(long, value_name = "COLUMN")]
     when: Option<String>,
     /// A warning is cleared only if its key lacks at most this share of its readings [default: 0]

@@ -160,7 +160,7 @@ fn renaming_the_count_makes_no_fall_the_new_normal() {
     assert_eq!(feeders.shares(8, 5..20), json!([0.0, [0.0, 0.0]]));
 }
 
-/// Twelve feeders, which three boxes' collectors deliver with receipts, and an alert on their loads.
+/// Twelve feeders, which three boxes' collectors deliver with receipts.
 struct Collectors(Feeders);
 
 /// By box, how many meters of each feeder have a reading.
@@ -181,10 +181,7 @@ impl Collectors {
     fn set(&self, sql: &str, from: i64) {
         let (site, from) = (&self.0.site, self.0.window(from));
         site.write("load.sql", sql);
-        site.write("over.sql", "SELECT feeder, kw > 5 AS is_over FROM results.s");
         site.ok(&format!("schedule set --cluster c --name s --sql load.sql --from {from} {BY_KEY}"));
-        let alert = "--alert feeder --when is_over --stale-after 86400";
-        site.ok(&format!("schedule set --cluster c --name over --sql over.sql --from {from} {alert}"));
     }
 
     fn deliver(&self, index: i64, kw: u32, heard: Heard) {
@@ -216,19 +213,10 @@ impl Collectors {
             }
         });
     }
-
-    #[track_caller]
-    fn expect_firing(&self, index: i64, wanted: Value) {
-        eventually(&format!("window {index} has the warnings {wanted}"), || {
-            let list = self.0.site.ok_json("warning list --cluster c --json");
-            let firing = Vec::from_iter(list["firing"].as_array().unwrap().iter().map(|it| &it["key"]));
-            list["alerts"][0]["window"] == self.0.window(index).to_string() && json!(firing) == wanted
-        });
-    }
 }
 
 #[test]
-fn warnings_clear_though_each_feeder_had_its_highest_count_in_another_window() {
+fn shares_are_known_though_each_feeder_had_its_highest_count_in_another_window() {
     let grid = Collectors::new();
     grid.set(Collectors::LOAD, 0);
     // The first has the slightest lead, so it is the first that is kept only as a count.
@@ -242,12 +230,10 @@ fn warnings_clear_though_each_feeder_had_its_highest_count_in_another_window() {
         grid.deliver(index, 9, &[(0, counts)]);
         grid.expect_short(index, json!([["0", 0.05]]));
     }
-    grid.deliver(14, 1, &[(0, counts)]);
-    grid.expect_firing(14, json!(["0"]));
 }
 
 #[test]
-fn a_box_that_is_dead_when_the_counting_query_is_set_or_changed_holds_only_its_own_feeders() {
+fn a_box_that_is_dead_when_the_counting_query_is_set_or_changed_leaves_only_its_own_feeders_short() {
     let (grid, alive) = (Collectors::new(), [(0, [6; 12]), (1, [3; 12])]);
     let dead = (2, std::array::from_fn(|it| usize::from(it == 7)));
     grid.deliver(0, 9, &[alive[0], alive[1], dead]);
@@ -255,11 +241,9 @@ fn a_box_that_is_dead_when_the_counting_query_is_set_or_changed_holds_only_its_o
     let changed = "SELECT feeder, max(kw) AS kw, 2 * count(kw) AS n FROM r GROUP BY 1";
     for (sql, first) in [(Collectors::LOAD, 3), (changed, 6)] {
         grid.set(sql, 3);
-        for index in first..first + 2 {
+        for index in first..first + 3 {
             grid.deliver(index, 9, &alive);
             grid.expect_short(index, json!([["7", 0.1]]));
         }
-        grid.deliver(first + 2, 1, &alive);
-        grid.expect_firing(first + 2, json!(["7"]));
     }
 }

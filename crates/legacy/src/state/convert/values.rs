@@ -31,7 +31,7 @@ alike! {
     ResultGaps => book::ResultGaps { provisional, missing; unreadable: Default::default() }
     Coverage => book::Coverage { key, count; expected: None, key_origin: None }
     Rank => book::Rank { priority, made_at; made_unix_ms: None }
-    Reach => book::Reach { lookback_s, step_s, results; given_lookback: None, lookahead_s: None, reads_forecasts: None }
+    Reach => book::Reach { lookback_s, step_s, results; given_lookback: None, lookahead_s: None, reads_forecasts: None, handled_gaps: None }
     RankedSchedule => book::RankedSchedule { name, schedule, rank, reach }
 }
 

@@ -17,7 +17,7 @@ const EXAMPLES: [(&str, &str, &[i64], bool); 16] = [
     ("recipes/deduplicate_moved.sql", READINGS, &[60, 900], false),
     ("recipes/hourly.sql", READINGS, &[3600], false),
     ("recipes/hourly_beside_last_week.sql", READINGS, &[3600], true),
-    ("recipes/quarter_load.sql", READINGS, &[900], false),
+    ("recipes/quarter_load.sql", READINGS, &[900], true),
     ("recipes/forecast.sql", READINGS, &[900], true),
     ("recipes/overload.sql", READINGS, &[900], true),
     ("recipes/energy.sql", READINGS, &[900], true),
@@ -49,8 +49,8 @@ fn each_example_needs_a_lookback_only_if_it_follows_time_and_none_needs_a_lookah
     let listed = BTreeSet::from_iter(EXAMPLES.iter().map(|it| it.0).chain([BACKTEST]).map(|it| examples().join(it)));
     assert_eq!(BTreeSet::from_iter(queries_under(examples())), listed);
     let (load, hourly) = (text("feeder_load.sql"), text("recipes/hourly.sql"));
-    let [quarters, forecast, ratings] =
-        ["quarter_load", "forecast", "ratings_schema"].map(|it| text(format!("recipes/{it}.sql")));
+    let [quarters, forecast, ratings, meters] =
+        ["quarter_load", "forecast", "ratings_schema", "meters_schema"].map(|it| text(format!("recipes/{it}.sql")));
     for (name, table, lengths_s, needs_lookback) in EXAMPLES {
         let feeders = [
             ("results.load", &*load, 900, false),
@@ -60,7 +60,7 @@ fn each_example_needs_a_lookback_only_if_it_follows_time_and_none_needs_a_lookah
         ];
         for &window_s in lengths_s {
             let feeders = feeders.into_iter().filter(|_| table == READINGS);
-            let found = unproved_on(&[&text(table), &ratings], feeders, &text(name), window_s);
+            let found = unproved_on(&[&text(table), &ratings, &meters], feeders, &text(name), window_s);
             assert_eq!(found.is_some(), needs_lookback, "{name}: {found:?}");
             assert_eq!(found.and_then(|it| it.reason_ahead), None, "{name}");
         }

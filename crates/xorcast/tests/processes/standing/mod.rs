@@ -26,6 +26,10 @@ fn recipes() -> Vec<(String, String)> {
     let paths = BTreeSet::from_iter(with_extension(&in_repository("examples/recipes"), "sql"));
     let read = |path| {
         let sql = fs::read_to_string(path).unwrap().replace("FROM registers", &format!("FROM {KWH_REGISTERS}"));
+        let sql = sql.replace(
+            "abs(peak_kw) FROM meters",
+            "abs(peak_kw) FROM (SELECT *, 2 AS readings_due, 9e0 AS peak_kw FROM meters)",
+        );
         // The pushed rows keep their own times, so by the job's window a recipe would take none of them.
         sql.replace("window_start(ts)", "ts")
     };

@@ -1,4 +1,4 @@
-//! A key is clear only if everything that its answer rests on is known. The windows lie in the past, so no test waits for one.
+//! An all-clear is stated and checked, and a true row always raises. The windows lie in the past, so no test waits for one.
 
 mod oracle;
 
@@ -12,8 +12,15 @@ type Meters = &'static [u32];
 const FINE: Meters = &[1, 1];
 const OVER: Meters = &[9, 9];
 const SHORT: Meters = &[1];
-const LOAD: &str = "SELECT feeder, sum(kw) AS kw, count(kw) AS n FROM r GROUP BY 1";
-const COUNTED: &str = "--key feeder --count n";
+const LOAD: &str = "SELECT feeder, sum(kw) AS kw, count(kw) AS n, 2 AS due FROM r GROUP BY 1";
+const COUNTED: &str = "--key feeder --count n --expected due";
+const OVER_LOAD: &str = "SELECT feeder, kw > 10 AS is_over FROM results.load";
+const OVER_FORECAST: &str = "SELECT feeder, kw > 10 AS is_over FROM results.forecast";
+const PEAK: &str = "SELECT feeder, max(kw) AS kw FROM results.load GROUP BY 1";
+const SIFTED_PEAK: &str = "SELECT feeder, max(kw) AS kw FROM results.load WHERE n = due GROUP BY 1";
+const OTHER: &str = "other (ts TIMESTAMP, feeder VARCHAR, meter BIGINT, kw BIGINT)";
+/// The answer that SQL handles no gaps.
+const NO_WORD: &str = "--handles-gaps=";
 
 /// The feeders a and b, and an alert that is called `over`.
 struct Room {
@@ -46,7 +53,7 @@ impl Room {
     }
 
     fn alert(&self, sql: &str, options: &str) {
-        self.set("over", sql, &format!("--alert feeder --stale-after 86400 {options}"));
+        self.set("over", sql, &format!("--alert feeder --when is_over --stale-after 86400 {options}"));
     }
 
     /// Gives the file's name. Meters are numbered from `first_meter`.
@@ -119,121 +126,78 @@ impl Room {
 const BOTH: &[(&str, &str)] = &[("a", ""), ("b", "")];
 
 #[test]
-fn a_short_window_in_the_history_holds_its_own_keys_and_only_while_the_forecast_uses_it() {
-    let room = Room::new(&[]);
-    room.set("load", LOAD, COUNTED);
-    let forecast = "SELECT feeder, kw FROM results.load JOIN generate_series(1, 1)
-        ON window_start = window_start() + (value - 3) * INTERVAL '15 minutes'";
-    room.set("forecast", forecast, "--lookback 7200 --lookahead 0");
-    room.alert("SELECT feeder, kw FROM results.forecast WHERE kw > 10", "");
-    [[OVER; 2], [SHORT, FINE], [FINE; 2]].into_iter().zip(0..).for_each(|(meters, index)| room.load(index, meters));
-    room.expect(2, BOTH);
-    room.load(3, [FINE; 2]);
-    room.expect(3, &[("a", "which lacks 50.00%")]);
-    room.load(4, [FINE; 2]);
-    room.expect(4, &[]);
+fn a_short_window_in_the_history_holds_its_own_keys_unless_the_author_handles_it() {
+    for (sql, word, held) in
+        [(PEAK, NO_WORD, &[("a", "which lacks 50.00%")][..]), (SIFTED_PEAK, "--handles-gaps results.load", &[])]
+    {
+        let room = Room::new(&[]);
+        room.set("load", LOAD, COUNTED);
+        room.set("forecast", sql, &format!("--lookback 900 {word}"));
+        room.alert(OVER_FORECAST, "");
+        room.load(0, [OVER; 2]);
+        room.load(1, [SHORT, FINE]);
+        room.expect(1, BOTH);
+        room.load(2, [FINE; 2]);
+        room.expect(2, held);
+        room.load(3, [FINE; 2]);
+        room.expect(3, &[]);
+    }
 }
 
 #[test]
-fn a_hole_in_the_weather_clears_nothing() {
-    let room = Room::new(&["weather (ts TIMESTAMP, temp BIGINT)"]);
+fn schedule_set_asks_for_each_word_and_new_sql_drops_it() {
+    let room = Room::new(&["ratings (feeder VARCHAR, rating BIGINT) WITH (lookup = true)"]);
+    let refuses = |name: &str, sql: &str, options: &str, words: &str| {
+        room.site.write("job.sql", sql);
+        room.site.fails(&format!("schedule set --cluster c --name {name} --sql job.sql {options}"), 2, words);
+    };
+    let alert = "--alert feeder --when is_over";
+    room.set("load", LOAD, "--key feeder --count n");
+    refuses("over", OVER_LOAD, alert, "--name load --sql FILE --key feeder --count COLUMN --expected COLUMN");
+    room.set("load", LOAD, COUNTED);
+    refuses("over", OVER_LOAD, "--alert feeder", "--when COLUMN");
+    let rated = "SELECT feeder, kw > rating AS is_over FROM results.load JOIN ratings USING (feeder)";
+    refuses("over", rated, alert, "--name over --sql FILE --handles-gaps ratings");
+    refuses("over", rated, &format!("{alert} --handles-gaps rating"), "the query reads only");
+    room.set("forecast", SIFTED_PEAK, "--lookback 900");
+    refuses("over", OVER_FORECAST, alert, "--name forecast --sql FILE --handles-gaps results.load");
+    room.set("forecast", SIFTED_PEAK, "--handles-gaps results.load");
+    room.alert(OVER_FORECAST, "");
+    room.set("forecast", SIFTED_PEAK, "--priority 1");
+    refuses("forecast", PEAK, "--lookback 900", "--handles-gaps results.load");
+    refuses("load", LOAD, "--key feeder --count n --expected=", "--expected COLUMN");
+}
+
+#[test]
+fn a_hole_in_the_weather_holds_only_the_keys_for_which_the_sql_gives_null() {
+    let room = Room::new(&["weather (ts TIMESTAMP, station VARCHAR, temp BIGINT)"]);
     // Weather of the past would give its windows jobs.
-    const AHEAD: i64 = 48;
-    let issue = |name: &str, temps: &[(i64, &str)]| {
-        let rows = temps.iter().map(|&(index, temp)| format!("{},{temp}\n", room.time(AHEAD + index)));
-        room.site.write(name, &format!("ts,temp\n{}", String::from_iter(rows)));
-        room.site.ok(&format!("load --cluster c --table weather {name}"));
-    };
-    issue("mild.csv", &[(0, "0"), (1, "0"), (3, "0"), (5, "0"), (6, ""), (7, "0"), (8, "0"), (9, "0")]);
-    issue("hot.csv", &[(2, "20")]);
+    let rows = [(48, "a", 20), (48, "b", 20), (49, "b", 0), (50, "a", 0), (50, "b", 0)];
+    let rows = rows.map(|(index, station, temp)| format!("{},{station},{temp}\n", room.time(index)));
+    room.site.write("weather.csv", &format!("ts,station,temp\n{}", rows.concat()));
+    room.site.ok("load --cluster c --table weather weather.csv");
     room.set("load", LOAD, COUNTED);
-    let forecast = "SELECT feeder, max(kw + temp) AS kw FROM results.load, weather
-        WHERE ts >= window_end() + INTERVAL '12 hours' GROUP BY 1";
-    room.set("forecast", forecast, "--lookback 0 --lookahead 45000 --forecasts");
-    room.alert("SELECT feeder, kw FROM results.forecast WHERE kw > 10", "");
-    room.load(0, [FINE; 2]);
-    room.expect(0, BOTH);
-    room.site.ok(&format!(
-        "table withdraw --cluster c --table weather --source @load --window {} --file hot.csv",
-        room.window(AHEAD + 2)
-    ));
-    for (index, hole) in [(0, 2), (3, 4), (5, 6)] {
+    let forecast = "SELECT feeder, kw + temp AS kw FROM results.load
+        LEFT JOIN weather ON station = feeder AND ts = window_start + INTERVAL '12 hours'";
+    room.set("forecast", forecast, "--lookback 0 --lookahead 43200 --forecasts --handles-gaps weather");
+    room.alert(OVER_FORECAST, "");
+    for (index, firing) in [(0, BOTH), (1, &[("a", "is NULL")]), (2, &[])] {
         room.load(index, [FINE; 2]);
-        let hole = format!("\"weather\" for {}", room.window(AHEAD + hole));
-        room.expect(index, &[("a", &hole), ("b", &hole)]);
-    }
-    room.load(6, [FINE; 2]);
-    room.expect(6, &[]);
-}
-
-const STATIONS: &str = "weather (ts TIMESTAMP, station VARCHAR, temp BIGINT, PRIMARY KEY (station, ts))";
-
-/// Its forecast pools the weather of half a day ahead. One station is mild, and the other has one hot window.
-fn room_with_stations(table: &str, hot_index: i64) -> Room {
-    let room = Room::new(&[table]);
-    let mild = String::from_iter((48..55).chain([-150]).map(|index| format!("{},mild,0\n", room.time(index))));
-    room.site.write("mild.csv", &format!("ts,station,temp\n{mild}"));
-    room.site.write("hot.csv", &format!("ts,station,temp\n{},hot,20\n", room.time(hot_index)));
-    room.site.ok("load --cluster c --table weather mild.csv hot.csv");
-    room.set("load", LOAD, COUNTED);
-    let forecast = "SELECT feeder, max(kw + temp) AS kw FROM results.load, weather
-        WHERE ts = window_start() + INTERVAL '12 hours' GROUP BY 1";
-    room.set("forecast", forecast, "--lookback 0 --lookahead 43200 --forecasts");
-    room.alert("SELECT feeder, kw FROM results.forecast WHERE kw > 10", "");
-    room
-}
-
-#[test]
-fn a_station_that_is_missing_from_pooled_weather_clears_nothing() {
-    for table in [STATIONS, "weather (ts TIMESTAMP, station VARCHAR, temp BIGINT)"] {
-        let room = room_with_stations(table, 48);
-        room.load(0, [FINE; 2]);
-        room.expect(0, BOTH);
-        room.load(1, [FINE; 2]);
-        room.expect(1, &[("a", "lacks values"), ("b", "lacks values")]);
+        room.expect(index, firing);
     }
 }
 
-#[test]
-fn a_silent_station_is_missed_however_old_its_rows_are_until_an_operator_gives_it_up() {
-    let room = room_with_stations(STATIONS, -150);
-    let expect_held = |index, station| {
-        room.load(index, [FINE; 2]);
-        room.expect(index, &[("a", station), ("b", station)]);
-    };
-    room.load(0, [OVER; 2]);
-    room.expect(0, BOTH);
-    expect_held(1, "series hot");
-
-    // Only the log can still know of it.
-    let window = room.window(-150);
-    room.site
-        .ok(&format!("table withdraw --cluster c --table weather --source @load --window {window} --file hot.csv"));
-    room.restart_leader();
-    expect_held(2, "series hot");
-
-    room.site.write("late.csv", &format!("ts,station,temp\n{},backdated,20\n", room.time(-300)));
-    room.site.ok("load --cluster c --table weather late.csv");
-    expect_held(3, "series backdated");
-
-    room.site.ok(&format!("schedule accept-counts --cluster c --name forecast --from {}", room.window(3)));
-    room.load(4, [FINE; 2]);
-    room.expect(4, &[]);
-}
-
-fn assert_that_a_new_column_holds(format: &str, filter: &str) {
+fn assert_that_a_new_column_holds(format: &str) {
     let (room, options) = (Room::new(&[]), format!("{COUNTED} --format {format}"));
-    let forecast = |column: &str| {
-        let sql = format!("SELECT feeder, max({column}) AS kw FROM results.load {filter} GROUP BY 1");
-        room.set("forecast", &sql, "--lookback 1800");
-    };
+    let forecast =
+        |column: &str| room.set("forecast", &PEAK.replace("(kw)", column), &format!("--lookback 1800 {NO_WORD}"));
     room.set("load", LOAD, &options);
-    forecast("kw");
-    room.alert("SELECT feeder, kw FROM results.forecast WHERE kw > 10", "");
+    forecast("(kw)");
+    room.alert(OVER_FORECAST, "");
     room.load(0, [OVER; 2]);
     room.expect(0, BOTH);
     room.set("load", &LOAD.replace(" FROM", ", sum(abs(kw)) AS gross FROM"), &options);
-    forecast("gross");
+    forecast("(gross)");
     for index in [1, 2] {
         room.load(index, [FINE; 2]);
         room.expect(index, &[("a", "no column \"gross\""), ("b", "no column \"gross\"")]);
@@ -244,41 +208,52 @@ fn assert_that_a_new_column_holds(format: &str, filter: &str) {
 
 #[test]
 fn history_in_csv_that_lacks_a_new_column_clears_nothing() {
-    assert_that_a_new_column_holds("csv", "");
+    assert_that_a_new_column_holds("csv");
 }
 
 #[test]
 fn history_in_parquet_that_lacks_a_new_column_clears_nothing() {
-    assert_that_a_new_column_holds("parquet", "");
+    assert_that_a_new_column_holds("parquet");
 }
 
-#[test]
-fn sifted_history_that_lacks_a_new_column_clears_nothing() {
-    assert_that_a_new_column_holds("csv", "WHERE coalesce(missing_share, 0) < 0.1");
-}
-
-#[test]
-fn sifted_history_holds_the_keys_whose_backlog_is_still_to_come() {
+/// Box 0 feeds a, and box 1 feeds b. The forecast reads a roll-up, and says that it handles gaps.
+fn room_with_two_collectors() -> Room {
     let room = Room::new(&[]);
-    let (push_a, push_b) =
-        (|index, a| room.push("r", index, 0, [a, &[]]), |index, b| room.push("r", index, 1, [&[], b]));
-    push_a(0, OVER);
-    push_b(0, OVER);
-    room.set("load", LOAD, COUNTED);
-    let forecast = "SELECT feeder, max(kw) AS kw FROM results.load WHERE missing_share < 0.1 GROUP BY 1";
-    room.set("forecast", forecast, "--lookback 1800");
-    room.alert("SELECT feeder, kw FROM results.forecast WHERE kw > 10", "");
+    room.push("r", 0, 0, [OVER, &[]]);
+    room.push("r", 0, 1, [&[], OVER]);
+    room.set("meters", LOAD, COUNTED);
+    room.set("load", "SELECT feeder, kw, n, due FROM results.meters", COUNTED);
+    let forecast = "SELECT feeder, arg_max(kw, window_start) AS kw FROM results.load WHERE n = due GROUP BY 1";
+    room.set("forecast", forecast, "--lookback 9000 --handles-gaps results.load");
+    room.alert(OVER_FORECAST, "");
     room.expect(0, BOTH);
-    for index in 1..=3 {
-        push_a(index, FINE);
+    room
+}
+
+#[test]
+fn handled_history_holds_a_key_while_its_backlog_may_come_and_no_longer() {
+    let room = room_with_two_collectors();
+    room.push("r", 1, 0, [FINE, &[]]);
+    room.expect(1, &[("b", "")]);
+    for (index, held) in [(2, &[("b", "looks back on")][..]), (3, &[("b", "looks back on")]), (4, &[])] {
+        room.push("r", index, 1, [&[], FINE]);
+        room.push("r", index, 0, [FINE, &[]]);
+        room.expect(index, held);
     }
-    push_b(2, FINE);
-    push_b(3, FINE);
-    room.expect(3, &[("b", "which lacks 100.00%")]);
-    push_b(1, FINE);
-    push_a(4, FINE);
-    push_b(4, FINE);
-    room.expect(4, &[]);
+}
+
+#[test]
+fn windows_without_a_result_hold_all_keys_until_the_backlog_of_a_full_outage_is_in() {
+    let room = room_with_two_collectors();
+    let push = |index| {
+        room.push("r", index, 0, [FINE, &[]]);
+        room.push("r", index, 1, [&[], FINE]);
+    };
+    push(2);
+    room.expect(2, &[("a", "had no rows of"), ("b", "had no rows of")]);
+    push(1);
+    push(3);
+    room.expect(3, &[]);
 }
 
 #[test]
@@ -286,44 +261,18 @@ fn a_key_that_has_lost_its_rating_is_not_cleared() {
     let room = Room::new(&["ratings (name VARCHAR, kw BIGINT) WITH (lookup = true)"]);
     room.look_up("ratings", "name,kw\na,10\nb,10\n");
     room.set("load", LOAD, COUNTED);
-    room.alert("SELECT feeder, l.kw FROM results.load l JOIN ratings r ON name = feeder WHERE l.kw > r.kw", "");
+    let sql = "SELECT feeder, l.kw > r.kw AS is_over FROM results.load l JOIN ratings r ON name = feeder";
+    room.alert(sql, "--handles-gaps ratings");
     room.load(0, [OVER; 2]);
     room.expect(0, BOTH);
-    for (index, ratings) in [(1, "b,20\n"), (2, "a,\nb,20\n")] {
+    for (index, ratings, reason) in [(1, "b,20\n", "has no row for it"), (2, "a,\nb,20\n", "is NULL")] {
         room.look_up("ratings", &format!("name,kw\n{ratings}"));
         room.load(index, [OVER; 2]);
-        room.expect(index, &[("a", "has no row for it")]);
+        room.expect(index, &[("a", reason)]);
     }
     room.look_up("ratings", "name,kw\na,20\nb,20\n");
     room.load(3, [OVER; 2]);
     room.expect(3, &[]);
-}
-
-#[test]
-fn a_key_is_not_cleared_if_only_some_of_its_rows_are_judged() {
-    let room = Room::new(&["ratings (feeder VARCHAR, meter BIGINT, kw BIGINT) WITH (lookup = true)"]);
-    room.look_up("ratings", "feeder,meter,kw\na,0,5\na,1,\nb,0,5\n");
-    room.set("load", "SELECT feeder, meter, sum(kw) AS kw, count(kw) AS n FROM r GROUP BY 1, 2", COUNTED);
-    for rest in [
-        "JOIN ratings r USING (feeder, meter) WHERE l.kw > r.kw",
-        ", ratings r WHERE r.feeder = l.feeder AND r.meter = hour(window_start) AND l.kw > r.kw",
-        "WHERE EXISTS (SELECT 1 FROM ratings r WHERE r.feeder = l.feeder AND r.meter = l.meter AND l.kw > r.kw)",
-    ] {
-        room.site.write("job.sql", &format!("SELECT l.feeder FROM results.load l {rest}"));
-        room.site.fails(
-            "schedule set --cluster c --name over --sql job.sql --alert feeder --lookback 0",
-            2,
-            "needs --when",
-        );
-    }
-    room.alert(
-        "SELECT feeder, max(l.kw) FROM results.load l JOIN ratings r USING (feeder) WHERE l.kw > r.kw GROUP BY 1",
-        "",
-    );
-    room.load(0, [OVER; 2]);
-    room.expect(0, BOTH);
-    room.load(1, [FINE; 2]);
-    room.expect(1, &[("a", "has no row for it")]);
 }
 
 #[test]
@@ -334,7 +283,7 @@ fn max_missing_is_for_readings_that_stay_away_and_not_for_late_ones() {
     push(0, 0, small);
     push(0, 1, large);
     room.set("load", LOAD, COUNTED);
-    room.alert("SELECT feeder, kw FROM results.load WHERE kw > 10", "--max-missing 0.5");
+    room.alert(OVER_LOAD, "--max-missing 0.5");
     room.expect(0, BOTH);
     push(1, 0, small);
     room.expect(1, &[("a", "may yet come"), ("b", "may yet come")]);
@@ -342,31 +291,17 @@ fn max_missing_is_for_readings_that_stay_away_and_not_for_late_ones() {
     room.expect(2, &[]);
 }
 
-/// `b` is what the lookup table says of that feeder's dates.
-fn room_with_dates(b: impl Fn(&Room) -> String) -> Room {
-    let room = Room::new(&["m (feeder VARCHAR, since TIMESTAMP, until TIMESTAMP) WITH (lookup = true)"]);
-    room.look_up("m", &format!("feeder,since,until\na,2000-01-01,2999-01-01\n{}", b(&room)));
-    let load = "SELECT m.feeder, sum(kw) AS kw, count(kw) AS n
-        FROM r JOIN m ON m.feeder = r.feeder AND ts >= since AND ts < until GROUP BY 1";
-    room.set("load", load, &format!("{COUNTED} --lookback 0"));
-    room.alert("SELECT feeder, kw FROM results.load WHERE kw > 10", "");
-    room.load(0, [OVER; 2]);
-    room.expect(0, BOTH);
-    room
-}
-
 #[test]
-fn new_meters_elsewhere_do_not_make_up_for_a_dead_one_that_may_have_moved() {
-    let room = room_with_dates(|it| format!("b,2000-01-01,{0}\nb,{0},2999-01-01\n", it.time(1)));
-    room.load(1, [&[1, 1, 1], SHORT]);
-    room.expect(1, &[("b", "cannot tell how many")]);
-}
-
-#[test]
-fn a_dead_meter_holds_only_its_own_key_if_the_lookup_table_has_moved_none() {
-    let room = room_with_dates(|_| "b,2000-01-01,2999-01-01\n".into());
-    room.load(1, [SHORT, FINE]);
-    room.expect(1, &[("a", "lacks 50.00%")]);
+fn a_dead_collector_does_not_take_max_missing_from_the_keys_of_others() {
+    let room = Room::new(&[]);
+    room.push("r", 0, 0, [OVER, &[]]);
+    room.push("r", 0, 1, [&[], FINE]);
+    room.set("load", LOAD, COUNTED);
+    room.alert(OVER_LOAD, "--max-missing 0.5");
+    room.push("r", 1, 0, [OVER, &[]]);
+    room.expect(1, &[("a", "")]);
+    room.push("r", 2, 0, [SHORT, &[]]);
+    room.expect(2, &[]);
 }
 
 #[test]
@@ -382,7 +317,7 @@ fn a_silent_box_that_had_no_collector_holds_no_warning() {
     };
     deliver(0, [OVER; 2]);
     room.set("load", LOAD, COUNTED);
-    room.alert("SELECT feeder, kw FROM results.load WHERE kw > 10", "");
+    room.alert(OVER_LOAD, "");
     room.site.ok("schedule result --cluster c --name load --output out.csv --wait 60");
     room.expect(0, BOTH);
     room.site.ok("cluster fault --cluster c kill n002");
@@ -391,17 +326,116 @@ fn a_silent_box_that_had_no_collector_holds_no_warning() {
 }
 
 #[test]
-fn one_count_does_not_speak_for_two_tables() {
-    let room = Room::new(&["other (ts TIMESTAMP, feeder VARCHAR, meter BIGINT, kw BIGINT)"]);
+fn one_count_does_not_speak_for_two_tables_and_what_is_declared_lost_is_not_there() {
+    let room = Room::new(&[OTHER]);
     let push = |index, table, meters| room.push(table, index, 0, meters);
     push(0, "r", [FINE; 2]);
     push(0, "other", [OVER; 2]);
     let both = "(SELECT feeder, kw, 1 AS n FROM r UNION ALL SELECT feeder, kw, 0 FROM other)";
-    room.set("load", &format!("SELECT feeder, sum(kw) AS kw, sum(n) AS n FROM {both} GROUP BY 1"), COUNTED);
-    room.alert("SELECT feeder, kw FROM results.load WHERE kw > 10", "");
+    room.set("load", &format!("SELECT feeder, sum(kw) AS kw, sum(n) AS n, 2 AS due FROM {both} GROUP BY 1"), COUNTED);
+    room.alert(OVER_LOAD, "");
     room.expect(0, BOTH);
+    let held = [("a", "may lack rows of other"), ("b", "may lack rows of other")];
     push(1, "r", [FINE; 2]);
-    room.expect(1, &[("a", "may lack input"), ("b", "may lack input")]);
-    push(1, "other", [FINE; 2]);
-    room.expect(1, &[]);
+    room.expect(1, &held);
+    room.site.ok(&format!("table declare-lost --cluster c --table other --node n000 --window {}", room.window(1)));
+    room.expect(1, &held.map(|it| (it.0, ".2 may lack rows of other")));
+    push(2, "r", [FINE; 2]);
+    push(2, "other", [FINE; 2]);
+    room.expect(2, &[]);
+}
+
+#[test]
+fn an_earlier_result_is_judged_down_the_chain() {
+    let room = Room::new(&[OTHER]);
+    let push = |index, other| [("r", FINE), ("other", other)].map(|(table, a)| room.push(table, index, 0, [a, FINE]));
+    push(0, OVER);
+    room.set("meters", LOAD, COUNTED);
+    room.set("chargers", &LOAD.replace("FROM r", "FROM other"), COUNTED);
+    let sum =
+        "SELECT feeder, m.kw + c.kw AS kw, m.n, m.due FROM results.meters m JOIN results.chargers c USING (feeder)";
+    room.set("load", sum, &format!("{COUNTED} --lookback 0 --lookahead 0"));
+    room.alert(
+        "SELECT feeder, min(kw) > 10 AS is_over FROM results.load GROUP BY 1",
+        &format!("--lookback 900 {NO_WORD}"),
+    );
+    room.expect(0, &[("a", "")]);
+    for (index, other, held) in
+        [(1, SHORT, &[("a", "lacks 50")][..]), (2, OVER, &[("a", "looks back on chargers")]), (3, FINE, &[])]
+    {
+        push(index, other);
+        room.expect(index, held);
+    }
+}
+
+#[test]
+fn a_result_without_readings_or_without_a_verdict_is_not_new() {
+    let room = Room::new(&[]);
+    room.set("load", LOAD, COUNTED);
+    room.alert("SELECT feeder, nullif(coalesce(kw, 0), 2) > 10 AS is_over FROM results.load", "");
+    room.site.write("empty.csv", &format!("ts,feeder,meter,kw\n{},a,0,\n", room.time(0)));
+    room.site.ok("load --cluster c --table r empty.csv");
+    let says = |words: &str| {
+        let trouble = || room.site.ok_json("warning list --cluster c --json")["alerts"][0]["trouble"].to_string();
+        eventually(words, || trouble().contains(words));
+    };
+    says("has no readings");
+    room.load(1, [FINE; 2]);
+    says("neither true nor false");
+}
+
+#[test]
+fn new_terms_do_not_judge_a_result_of_earlier_sql() {
+    let room = Room::new(&[]);
+    room.set("load", LOAD, COUNTED);
+    room.set("over", "SELECT feeder, kw < 10 AS is_over FROM results.load", "");
+    room.load(0, [FINE; 2]);
+    room.site.ok("schedule result --cluster c --name over --provisional --output out.csv --wait 60");
+    room.alert(OVER_LOAD, "");
+    eventually("the alert has seen that result", || {
+        let list = room.site.ok_json("warning list --cluster c --json");
+        assert_eq!(list["firing"].as_array().map(Vec::len), Some(0), "{list:#}");
+        list["alerts"][0]["trouble"].as_str().is_some_and(|it| it.contains("from before the alert was set"))
+    });
+}
+
+#[test]
+fn a_void_window_in_the_history_stops_neither_warnings_nor_their_end() {
+    let room = Room::new(&[]);
+    (0..2).for_each(|node| room.push("r", 0, node, [FINE; 2]));
+    let load =
+        "SELECT feeder, sum(kw) AS kw, count(kw) AS n, 4 AS due, 1 // (count(kw) - 2 + 99 * (max(ts) > '{}')::INT)
+        FROM r GROUP BY 1";
+    room.set("load", &load.replace("{}", &room.time(0)), &format!("{COUNTED} --lookback 0 --lookahead 0"));
+    let forecast =
+        "SELECT feeder, arg_max(kw, window_start) AS kw FROM results.load WHERE missing_share = 0 GROUP BY 1";
+    room.set("forecast", forecast, "--lookback 9000 --handles-gaps results.load");
+    room.alert(OVER_FORECAST, "");
+    room.expect(0, &[]);
+    // That window cannot run again, as its query would divide by zero.
+    let (window, file) = (room.window(0), room.readings(0, 1, [FINE; 2]));
+    room.site.ok(&format!("table withdraw --cluster c --table r --node n001 --window {window} --file {file}"));
+    for (index, meters, firing) in [(1, OVER, BOTH), (2, FINE, &[])] {
+        (0..2).for_each(|node| room.push("r", index, node, [meters; 2]));
+        room.expect(index, firing);
+    }
+    let newest = "schedule result --cluster c --name over --provisional --output out.csv --report out.json";
+    assert_eq!((room.site.ok(newest), room.site.json("out.json")).1["withdrawn_input"], true);
+}
+
+#[test]
+fn nothing_is_cleared_over_a_table_that_is_not_confirmed() {
+    let old = Room::new(&[]);
+    old.set("load", LOAD, COUNTED);
+    old.alert(OVER_LOAD, "");
+    old.site.ok("backup --cluster c --to copy --plain --with-input");
+    let new = Room { first: old.first, site: Site::new() };
+    new.site.ok("cluster up --cluster c --nodes-per-segment 3 --threads 1");
+    new.site.ok(&format!("restore --cluster c --from {}", old.site.path("copy").display()));
+    new.load(0, [OVER; 2]);
+    new.expect(0, BOTH);
+    new.load(1, [FINE; 2]);
+    new.expect(1, &[("a", "xorcast confirm --table r"), ("b", "xorcast confirm --table r")]);
+    new.site.ok("confirm --cluster c --all");
+    new.expect(1, &[]);
 }

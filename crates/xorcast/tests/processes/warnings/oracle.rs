@@ -13,8 +13,10 @@ const WINDOWS: usize = 20;
 /// In windows. Weather of the past would give its windows jobs.
 const AHEAD: i64 = 48;
 const RATING: u32 = 10;
-const FORECAST: &str = "SELECT feeder, max(kw + temp) AS kw FROM results.load
-    JOIN weather ON ts - INTERVAL '750 minutes' IN (window_start, window_start + INTERVAL '15 minutes')
+/// It is NULL for a hole in the weather, unless the rest is over by itself.
+const FORECAST: &str = "SELECT feeder, CASE WHEN count(temp) = 2 OR max(kw + temp) > 10 THEN max(kw + temp) END AS kw
+    FROM results.load
+    LEFT JOIN weather ON ts - INTERVAL '750 minutes' IN (window_start, window_start + INTERVAL '15 minutes')
     WHERE window_start = window_start() - INTERVAL '30 minutes' GROUP BY 1";
 
 /// All that the grid has been given.
@@ -35,7 +37,8 @@ impl Model {
         let ((meters, come), temps) = (self.loads[now - 2][key], &self.temps[now..now + 2]);
         let kw = temps.iter().flatten().max().map(|temp| temp + meters[..come].iter().sum::<u32>());
         let is_over = self.has_rating[key] && kw > Some(RATING);
-        let is_known = self.has_rating[key] && !temps.contains(&None) && come == 2 && self.loads[now][key].1 == 2;
+        let is_known =
+            self.has_rating[key] && !temps.contains(&None) && self.loads[now - 2..].iter().all(|it| it[key].1 == 2);
         (is_over || is_known).then_some(is_over)
     }
 
@@ -51,9 +54,9 @@ impl Model {
         }
         let unknown = BTreeSet::from_iter((0..2).filter(|&it| self.is_over(it).is_none()).map(|it| KEYS[it]));
         println!("{window}: {:?} fire, and {unknown:?} are unknown", self.firing);
-        // With no rows at all to judge, the alert names its trouble in place of the keys.
-        let is_blind = self.has_rating == [false; 2] || self.temps[self.loads.len() - 1..][..2] == [None; 2];
-        let unknown = if is_blind { BTreeSet::new() } else { unknown };
+        // A result that is neither true nor false for any key is not new.
+        let has_hole = self.temps[self.loads.len() - 1..][..2].contains(&None);
+        let is_blind = (0..2).all(|key| !self.has_rating[key] || (has_hole && self.is_over(key).is_none()));
         eventually("the grid agrees with the model", || {
             let list = room.site.ok_json("warning list --cluster c --json");
             let text = |it: &serde_json::Value| it.as_str().unwrap_or_default().to_owned();
@@ -83,8 +86,11 @@ fn run(seed: u64) {
     site.ok(&format!("load --cluster c --table weather{files}"));
     room.look_up("ratings", "feeder,kw\nnone,0\n");
     room.set("load", LOAD, COUNTED);
-    room.set("forecast", FORECAST, "--lookback 3600 --lookahead 45000 --forecasts");
-    room.alert("SELECT feeder, f.kw FROM results.forecast f JOIN ratings r USING (feeder) WHERE f.kw > r.kw", "");
+    room.set("forecast", FORECAST, "--lookback 1800 --lookahead 45000 --forecasts --handles-gaps weather");
+    room.alert(
+        "SELECT feeder, f.kw > r.kw AS is_over FROM results.forecast f JOIN ratings r USING (feeder)",
+        "--handles-gaps ratings",
+    );
     for index in 0..WINDOWS {
         let has_rating = KEYS.map(|_| random.random_bool(0.9));
         if std::mem::replace(&mut model.has_rating, has_rating) != has_rating {
