@@ -21,6 +21,7 @@ import psycopg
 import pyodbc
 import sqlalchemy
 from psycopg import errors
+from psycopg.types.numeric import Float4
 
 PROGRAM = str(Path(sys.argv.pop(1)).resolve())
 FOLDER = tempfile.TemporaryDirectory()
@@ -164,6 +165,76 @@ class Drivers(unittest.TestCase):
         self.assertIn("int8", of("type"))
         self.assertEqual(of("shape"), ["numeric 9 3"])
         self.assertCountEqual(of("row"), ["1.500", "-2.125", "null"])
+
+
+class Writers(unittest.TestCase):
+    def setUp(self) -> None:
+        create("CREATE TABLE w (ts TIMESTAMP, id BIGINT, day DATE, kw DOUBLE)")
+        self.addCleanup(xorcast, "table drop --table w")
+
+    def ids(self) -> list[int]:
+        with psycopg.connect(url()) as db:
+            rows = db.execute("SELECT id FROM w WHERE ts = %s ORDER BY 1", [TEN])
+            return [it for (it,) in rows]
+
+    def test_odbc_keeps_the_rows_before_a_statement_that_fails(self) -> None:
+        words = "Driver=PostgreSQL Unicode;Server={};Port={};Database=x;Uid=me;Pwd={}"
+        db = pyodbc.connect(words.format(*login("admin")))
+        self.addCleanup(db.close)
+        insert = f"INSERT INTO w (ts, id) VALUES ('{TEN}', {{}})"
+        failing = [
+            insert.format("'n/a'"),
+            "SELECT nothing FROM w",
+            "UPDATE w SET id = 1",
+            "SELECT 'never closed",
+            f"SELECT '{'x' * 300_000}'",
+        ]
+        for number, statement in enumerate(failing):
+            db.execute(insert.format(number))
+            self.assertRaises(pyodbc.Error, db.execute, statement)
+        db.commit()
+        self.assertEqual(self.ids(), list(range(len(failing))))
+
+    def test_jdbc_repeats_an_insert_that_it_has_had_described(self) -> None:
+        host, port, token = login("admin")
+        source = str(Path(__file__).with_name("Insert.java"))
+        subprocess.check_call(
+            ["java", "-cp", "/usr/share/java/postgresql.jar", source]
+            + [f"jdbc:postgresql://{host}:{port}/xorcast", token]
+        )
+        self.assertEqual(self.ids(), list(range(8)))
+
+    def test_a_float_that_has_lost_digits_is_no_id(self) -> None:
+        with psycopg.connect(url(role="admin"), autocommit=True) as db:
+            for place in ["%b", "%t"]:
+                insert = f"INSERT INTO w (ts, id, kw) VALUES (%s, {place}, {place})"
+                for lost in [871687120052440179.0, -(2.0**53), Float4(2**24)]:
+                    with self.assertRaisesRegex(psycopg.Error, "digits"):
+                        db.execute(insert, [TEN, lost, 1.0])
+                db.execute(insert, [TEN, 2.0**53 - 1, 1e20])
+        self.assertEqual(self.ids(), [2**53 - 1] * 2)
+
+    def test_sql_that_is_not_utf8_is_refused(self) -> None:
+        with psycopg.connect(url(), autocommit=True) as db:
+            for is_prepared in [False, True]:
+                with self.assertRaisesRegex(psycopg.Error, "not UTF-8"):
+                    db.execute("SELECT 'Mühle'".encode("latin1"), prepare=is_prepared)
+                row = db.execute("SELECT 'ü\ufffd'", prepare=is_prepared).fetchone()
+                self.assertEqual(row, ("ü\ufffd",))
+
+    def test_copy_has_the_guards_of_a_file(self) -> None:
+        whole = f"{TEN},1,,1250\n" * 6
+        with psycopg.connect(url(role="admin"), autocommit=True) as db:
+            for data, problem in [
+                (whole[:-3], "cut short"),
+                (whole.replace("1,,", '1,",'), "look like rows"),
+                (whole.replace("1,,", '1,2",'), "quote"),
+            ]:
+                with (
+                    self.assertRaisesRegex(psycopg.Error, problem),
+                    db.cursor().copy("COPY w FROM STDIN CSV") as copy,
+                ):
+                    copy.write(data)
 
 
 class Sessions(unittest.TestCase):

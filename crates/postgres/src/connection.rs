@@ -12,6 +12,8 @@ use pgwire::api::cancel::DefaultCancelHandler;
 use pgwire::api::store::PortalStore;
 use pgwire::api::{ClientInfo, ClientPortalStore, DefaultClient, PgWireConnectionState as State};
 use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
+use pgwire::messages::extendedquery::{MESSAGE_TYPE_BYTE_PARSE, Parse};
+use pgwire::messages::simplequery::{MESSAGE_TYPE_BYTE_QUERY, Query};
 use pgwire::messages::{
     PgWireBackendMessage, PgWireFrontendMessage as Message, SslNegotiationMetaMessage as Negotiation,
 };
@@ -23,6 +25,7 @@ use tokio_util::codec::{Decoder, Framed};
 
 use crate::handlers::Prepared;
 use crate::session::Session;
+use crate::statement::BAD_BYTES;
 use crate::{Server, code, fatal};
 
 /// Four times the longest SQL.
@@ -157,7 +160,14 @@ async fn receive(
     );
     let bytes_max = if is_logging_in { LOGIN_MESSAGE_BYTES_MAX } else { MESSAGE_BYTES_MAX };
     loop {
-        if let Some(message) = codec.decode(unread).map_err(|error| fatal(code::PROTOCOL_VIOLATION, error))? {
+        let is_garbled = !is_logging_in && has_bad_sql(unread);
+        if let Some(mut message) = codec.decode(unread).map_err(|error| fatal(code::PROTOCOL_VIOLATION, error))? {
+            // pgwire gives all such bytes one character, which would make two names the same.
+            if let Message::Query(Query { query, .. }) | Message::Parse(Parse { query, .. }) = &mut message
+                && is_garbled
+            {
+                *query = query.replace(char::REPLACEMENT_CHARACTER, BAD_BYTES);
+            }
             return Ok(Some(message));
         } else if unread.len() > bytes_max {
             return Err(fatal(code::PAST_LIMIT, format!("a message may have {bytes_max} bytes at most")));
@@ -165,6 +175,17 @@ async fn receive(
             return Ok(None);
         }
     }
+}
+
+/// Whether the next message has come whole, and has SQL that is not UTF-8.
+fn has_bad_sql(unread: &[u8]) -> bool {
+    let sql = || {
+        let (&[kind, length @ ..], rest) = unread.split_first_chunk::<5>()?;
+        let body = rest.get(..(u32::from_be_bytes(length) as usize).checked_sub(length.len())?)?;
+        let texts_before = [MESSAGE_TYPE_BYTE_QUERY, MESSAGE_TYPE_BYTE_PARSE].iter().position(|&it| it == kind)?;
+        body.split(|&byte| byte == 0).nth(texts_before)
+    };
+    sql().is_some_and(|it| str::from_utf8(it).is_err())
 }
 
 /// Reads ahead, since only reading shows that the client has gone.

@@ -51,7 +51,7 @@ pub fn run(input: &[u8]) {
     if let Some(value) = value.filter(|_| kind == Type::TEXT) {
         assert_eq!(own_tokens, [Token::SingleQuotedString(String::from_utf8_lossy(value).into())]);
     }
-    for statement in statement::parse(&sql).into_iter().flatten().filter(|_| !sql.contains(STAND_IN)) {
+    for statement in statement::parse(&sql).into_iter().flatten().flatten().filter(|_| !sql.contains(STAND_IN)) {
         let Statement::Query(text) = statement else { continue };
         let fill = |literal: String| text.fill(&[literal], &Settings::default());
         let (Ok(shape), Ok(filled)) = (fill(quoted(STAND_IN)), fill(literals[0].clone())) else { continue };

@@ -7,14 +7,19 @@ use async_trait::async_trait;
 use futures::{Sink, SinkExt};
 use parking_lot::Mutex;
 use pgwire::api::auth::{self, DefaultServerParameterProvider, StartupHandler};
+use pgwire::api::copy::send_copy_out_response;
 use pgwire::api::portal::{Format, Portal, PortalExecutionState};
-use pgwire::api::query::{ExtendedQueryHandler, SimpleQueryHandler, send_partial_query_response};
+use pgwire::api::query::{
+    ExtendedQueryHandler, SimpleQueryHandler, send_describe_response, send_execution_response,
+    send_partial_query_response, send_query_response,
+};
 use pgwire::api::results::{DescribePortalResponse, DescribeStatementResponse, FieldInfo, Response};
 use pgwire::api::stmt::{QueryParser, StoredStatement};
 use pgwire::api::store::{Entry, PortalStore};
 use pgwire::api::{ClientInfo, ClientPortalStore, DEFAULT_NAME, PgWireConnectionState, Type};
 use pgwire::error::{PgWireError, PgWireResult};
-use pgwire::messages::extendedquery::Execute;
+use pgwire::messages::data::{NoData, ParameterDescription};
+use pgwire::messages::extendedquery::{Describe, Execute, TARGET_TYPE_BYTE_STATEMENT};
 use pgwire::messages::response::TransactionStatus;
 use pgwire::messages::startup::Authentication;
 use pgwire::messages::{PgWireBackendMessage, PgWireFrontendMessage};
@@ -28,7 +33,6 @@ use crate::settings::SERVER_VERSION;
 use crate::statement::{self, Statement, Text};
 use crate::{code, error, fatal, parameters, report};
 
-/// Each holds its answer in a file until all are sent.
 const STATEMENTS_AT_ONCE_MAX: usize = 32;
 
 #[derive(Clone)]
@@ -67,6 +71,12 @@ impl StartupHandler for Session {
                 "this box needs TLS: use sslmode=verify-full, with api.crt as sslrootcert",
             )),
             PgWireFrontendMessage::Startup(startup) => {
+                // They name the source of the rows, and a request.
+                let is_name = |it: &str| ["user", "options"].contains(&it) || it.starts_with("xorcast.");
+                let is_garbled = |it: &(&String, &String)| is_name(it.0) && it.1.contains(char::REPLACEMENT_CHARACTER);
+                if let Some((name, _)) = startup.parameters.iter().find(is_garbled) {
+                    return Err(fatal(code::INVALID_VALUE, format!("the value of {name} is not UTF-8")));
+                }
                 auth::protocol_negotiation(client, &startup).await?;
                 auth::save_startup_parameters_to_metadata(client, &startup);
                 client.set_state(PgWireConnectionState::AuthenticationInProgress);
@@ -155,26 +165,45 @@ impl SimpleQueryHandler for Session {
         C::Error: Debug,
         PgWireError: From<C::Error>,
     {
-        let (statements, mut responses) = (statement::parse(sql)?, Vec::new());
-        if statements.len() > STATEMENTS_AT_ONCE_MAX {
-            return Err(error(
-                code::PAST_LIMIT,
-                format!("a message may have {STATEMENTS_AT_ONCE_MAX} statements at most"),
-            ));
+        let mut statements = statements_of_message(sql).into_iter().peekable();
+        while let Some(statement) = statements.next() {
+            let statement = statement?;
+            let response = self.respond(client, &statement, &[], &Format::UnifiedText).await?;
+            if statements.peek().is_none() {
+                if !matches!(statement, Statement::Copy(..)) {
+                    self.commit_rows_unless_in_block().await?;
+                }
+                return Ok(vec![response]);
+            }
+            // A client must hear of it even if the next one fails. psqlODBC rolls all back unless it has seen its SAVEPOINT.
+            match response {
+                Response::Query(rows) => send_query_response(client, rows, true).await?,
+                Response::CopyOut(rows) => send_copy_out_response(client, rows).await?,
+                Response::Execution(tag) | Response::TransactionStart(tag) | Response::TransactionEnd(tag) => {
+                    send_execution_response(client, tag).await?
+                }
+                _ => unreachable!("only the last statement takes rows"),
+            }
+            client.set_transaction_status(self.scopes.lock().status());
         }
-        let copy = statements.iter().position(|it| matches!(it, Statement::Copy(..)));
-        if copy.is_some_and(|at| at + 1 < statements.len()) {
-            return Err(error(code::NOT_SUPPORTED, "a COPY must be the last statement of its message"));
-        }
-        for statement in &statements {
-            responses.push(self.respond(client, statement, &[], &Format::UnifiedText).await?);
-        }
-        if copy.is_none() {
-            self.commit_rows_unless_in_block().await?;
-        }
-        responses.extend(statements.is_empty().then_some(Response::EmptyQuery));
-        Ok(responses)
+        self.commit_rows_unless_in_block().await.map(|()| vec![Response::EmptyQuery])
     }
+}
+
+/// Each is refused in its turn. Of a message that is refused whole, only the savepoints at its start run.
+fn statements_of_message(sql: &str) -> Vec<PgWireResult<Statement>> {
+    let is_copy = |it: &PgWireResult<Statement>| matches!(it, Ok(Statement::Copy(..)));
+    let refusal = match statement::parse(sql) {
+        Ok(all) if all.len() > STATEMENTS_AT_ONCE_MAX => {
+            error(code::PAST_LIMIT, format!("a message may have {STATEMENTS_AT_ONCE_MAX} statements at most"))
+        }
+        Ok(all) if all.iter().rev().skip(1).any(is_copy) => {
+            error(code::NOT_SUPPORTED, "a COPY must be the last statement of its message")
+        }
+        Ok(all) => return all,
+        Err(refusal) => refusal,
+    };
+    statement::leading_savepoints(sql).take(STATEMENTS_AT_ONCE_MAX).map(Ok).chain([Err(refusal)]).collect()
 }
 
 pub struct Parser;
@@ -191,7 +220,7 @@ impl QueryParser for Parser {
         if statements.len() > 1 {
             return Err(error(code::BAD_SQL, "only one statement can be prepared at a time"));
         }
-        Ok(statements.pop().map(Prepared::new))
+        Ok(statements.pop().transpose()?.map(Prepared::new))
     }
 
     fn get_parameter_types(&self, prepared: &Prepared) -> PgWireResult<Vec<Type>> {
@@ -214,6 +243,27 @@ impl ExtendedQueryHandler for Session {
 
     fn query_parser(&self) -> Arc<Parser> {
         Arc::new(Parser)
+    }
+
+    /// pgwire's own would describe a statement that has parameters and gives no rows as giving rows of no columns.
+    async fn on_describe<C>(&self, client: &mut C, message: Describe) -> PgWireResult<()>
+    where
+        C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
+        C::PortalStore: PortalStore<Statement = Prepared>,
+        C::Error: Debug,
+        PgWireError: From<C::Error>,
+    {
+        let stored = match client.portal_store().get_statement(message.name.as_deref().unwrap_or(DEFAULT_NAME)) {
+            Some(Entry::Value(stored)) if message.target_type == TARGET_TYPE_BYTE_STATEMENT => stored,
+            _ => return self._on_describe(client, message).await,
+        };
+        let description = self.do_describe_statement(client, &stored).await?;
+        if !description.fields.is_empty() {
+            return send_describe_response(client, &description).await;
+        }
+        let types = ParameterDescription::new(description.parameters.iter().map(Type::oid).collect());
+        client.feed(PgWireBackendMessage::ParameterDescription(types)).await?;
+        Ok(client.send(PgWireBackendMessage::NoData(NoData::new())).await?)
     }
 
     async fn do_describe_statement<C>(

@@ -33,6 +33,8 @@ pub struct Value {
     pub literal: String,
     /// The literal to take where a number is called for, if it came without a type and spells one.
     pub as_number: Option<String>,
+    /// It is a float so large that neighbouring whole numbers have become one.
+    pub has_lost_digits: bool,
 }
 
 pub fn name(index: usize) -> String {
@@ -100,10 +102,11 @@ impl Types<'_> {
 
     /// Stands for a value that is not known yet. NULL would leave a sum the type of its other part, which no number does.
     pub fn stand_in(&self, index: usize) -> Value {
-        match self.inferred.get(&index) {
-            Some(&Type::NUMERIC | &Type::FLOAT8) => Value { literal: quoted("1"), as_number: Some("(1)".into()) },
-            _ => Value { literal: self.null(index), as_number: None },
-        }
+        let (literal, as_number) = match self.inferred.get(&index) {
+            Some(&Type::NUMERIC | &Type::FLOAT8) => (quoted("1"), Some("(1)".into())),
+            _ => (self.null(index), None),
+        };
+        Value { literal, as_number, has_lost_digits: false }
     }
 
     pub fn null(&self, index: usize) -> String {
@@ -196,7 +199,8 @@ pub fn values<S>(portal: &Portal<S>, inferred: &Inferred, places_max: usize) -> 
             let may_be_number = kind == Type::UNKNOWN || (kind == Type::INTERVAL && types.given(index).is_none());
             let untyped = text.as_deref().filter(|_| may_be_number);
             let as_number = untyped.and_then(|text| literal(&Type::NUMERIC, Some(text)).ok());
-            Ok(Value { literal: literal(&kind, text.as_deref())?, as_number })
+            let has_lost_digits = text.as_deref().is_some_and(|text| has_lost_digits(&kind, text));
+            Ok(Value { literal: literal(&kind, text.as_deref())?, as_number, has_lost_digits })
         });
         value.map_err(|problem| error(code::INVALID_VALUE, format!("parameter ${}: {problem}", index + 1)))
     };
@@ -212,6 +216,15 @@ pub fn values<S>(portal: &Portal<S>, inferred: &Inferred, places_max: usize) -> 
         value
     };
     portal.parameters.iter().enumerate().map(value).map(counted).collect()
+}
+
+fn has_lost_digits(kind: &Type, text: &str) -> bool {
+    let digits = match *kind {
+        Type::FLOAT4 => f32::MANTISSA_DIGITS,
+        Type::FLOAT8 => f64::MANTISSA_DIGITS,
+        _ => return false,
+    };
+    text.trim().parse().is_ok_and(|it: f64| it.is_finite() && it.abs() >= (1_u64 << digits) as f64)
 }
 
 fn literal(kind: &Type, text: Option<&str>) -> Outcome<String> {

@@ -138,8 +138,20 @@ const FILLED_BYTES_MAX: usize = 1 << 20;
 /// A token, with its text and the blanks after it.
 type Spelled<'a> = (Token, &'a str);
 
-pub fn parse(sql: &str) -> PgWireResult<Vec<Statement>> {
-    spelled(sql)?.split(|(token, _)| *token == Token::SemiColon).filter(|it| !it.is_empty()).map(classify).collect()
+/// Stands for bytes that were not UTF-8. No message's text has it.
+pub const BAD_BYTES: &str = "\0";
+
+/// The outer error says that the text cannot be cut.
+pub fn parse(sql: &str) -> PgWireResult<Vec<PgWireResult<Statement>>> {
+    Ok(spelled(sql)?.split(|(token, _)| *token == Token::SemiColon).filter(|it| !it.is_empty()).map(classify).collect())
+}
+
+/// What a driver puts before its user's text, so that the transaction survives that text's failure.
+pub fn leading_savepoints(sql: &str) -> impl Iterator<Item = Statement> {
+    let alone = |part| parse(part).ok()?.pop()?.ok();
+    let is_bracket =
+        |it: &Statement| matches!(it, Statement::Begin(_) | Statement::Savepoint(_) | Statement::Release(_));
+    sql.split_inclusive(';').map_while(move |part| alone(part.strip_suffix(';')?).filter(is_bracket))
 }
 
 /// Of each character, with its offset.
@@ -156,6 +168,8 @@ fn spelled(sql: &str) -> PgWireResult<Vec<Spelled<'_>>> {
             code::PAST_LIMIT,
             format!("the SQL has {} bytes, and the limit is {TEXT_BYTES_MAX}", sql.len()),
         ));
+    } else if sql.contains(BAD_BYTES) {
+        return Err(error(code::INVALID_VALUE, "the SQL is not UTF-8, which is the only client_encoding: convert it"));
     } else if has_hint(sql) {
         return Err(error(code::NOT_SUPPORTED, "hints in comments are not supported"));
     }

@@ -1,4 +1,7 @@
-//! Cuts the data of a `COPY` into cells, by PostgreSQL's rules for text and CSV.
+//! Cuts the data of a `COPY` into cells, by PostgreSQL's rules for text and CSV. Where those would read CSV otherwise
+//! than a file is read, it is refused.
+
+use super::lines::Lines;
 
 /// A line, which in CSV may have line breaks inside quotes.
 const LINE_BYTES_MAX: usize = 1 << 20;
@@ -33,12 +36,13 @@ pub struct Cutter {
     /// In CSV inside quotes, and in text after a backslash.
     is_escaped: bool,
     has_ended: bool,
+    lines: Lines,
 }
 
 impl Cutter {
-    pub fn new(layout: Layout) -> Self {
+    pub fn new(layout: &Layout, lines: Lines) -> Self {
         let (is_csv, delimiter, null) = (layout.is_csv, layout.delimiter(), layout.null().into());
-        Self { is_csv, delimiter, null, line: Vec::new(), is_escaped: false, has_ended: false }
+        Self { is_csv, delimiter, null, line: Vec::new(), is_escaped: false, has_ended: false, lines }
     }
 
     /// Gives each whole line's cells, each ended by a zero byte, and their number. NULL is an empty cell.
@@ -50,7 +54,9 @@ impl Cutter {
                 let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
                 self.has_ended |= line == b"\\.";
                 if !self.has_ended {
-                    let count = self.cut(line, &mut cells)?;
+                    let (count, last_cell) = self.cut(line, &mut cells)?;
+                    self.lines.check(line, &cells, count)?;
+                    self.lines.note_last_cell(&line[last_cell..]);
                     row(&cells, count)?;
                 }
                 self.line.clear();
@@ -68,18 +74,26 @@ impl Cutter {
         Ok(())
     }
 
-    /// The last line needs no end.
     pub fn finish(&mut self, row: impl FnMut(&[u8], usize) -> Result<(), String>) -> Result<(), String> {
         match &self.line[..] {
-            [] => Ok(()),
+            _ if self.has_ended => Ok(()),
+            [] | b"\\." => Ok(()),
             _ if self.is_escaped => Err("a quote is never closed, or the data ends in a backslash".into()),
-            _ => self.push(b"\n", row),
+            [.., b'\r'] => self.push(b"\n", row),
+            line => {
+                let (_, last_cell) = self.cut(line, &mut Vec::new())?;
+                self.lines.check_open_end(&line[last_cell..], &self.null)?;
+                self.push(b"\n", row)
+            }
         }
     }
 
-    fn cut(&self, line: &[u8], cells: &mut Vec<u8>) -> Result<usize, String> {
+    /// Gives the number of cells, and where the last one starts.
+    fn cut(&self, line: &[u8], cells: &mut Vec<u8>) -> Result<(usize, usize), String> {
         cells.clear();
-        let (mut at, mut count) = (0, 0);
+        let (mut at, mut count, mut last_cell) = (0, 0, 0);
+        let is_blank = |byte: &&u8| **byte == b' ' && **byte != self.delimiter;
+        let ends_cell = |rest: &[u8]| rest.iter().find(|it| !is_blank(it)).is_none_or(|&it| it == self.delimiter);
         while at <= line.len() {
             let (start, first, mut is_quoted) = (at, cells.len(), false);
             while let Some(&byte) = line.get(at).filter(|&&it| is_quoted || it != self.delimiter) {
@@ -89,7 +103,15 @@ impl Cutter {
                         cells.push(byte);
                         at += 1;
                     }
-                    b'"' if self.is_csv => is_quoted = !is_quoted,
+                    b'"' if self.is_csv && is_quoted && ends_cell(&line[at..]) => is_quoted = false,
+                    b'"' if self.is_csv && !is_quoted && line[start..at - 1].iter().all(|it| is_blank(&it)) => {
+                        is_quoted = true
+                    }
+                    b'"' if self.is_csv => {
+                        return Err("it has a quote in the middle of a cell: use `xorcast load`, or put the cell in \
+                                    quotes and double that one"
+                            .into());
+                    }
                     b'\\' if !self.is_csv => {
                         let (byte, length) = unescape(&line[at..]);
                         cells.push(byte);
@@ -107,9 +129,9 @@ impl Cutter {
                 return Err("it has a zero byte".into());
             }
             cells.push(0);
-            (at, count) = (at + 1, count + 1);
+            (at, count, last_cell) = (at + 1, count + 1, start);
         }
-        Ok(count)
+        Ok((count, last_cell))
     }
 }
 
@@ -134,10 +156,20 @@ fn unescape(rest: &[u8]) -> (u8, usize) {
 
 #[cfg(test)]
 mod tests {
+    use xorcast_table::Table;
+
     use super::*;
 
     fn cut(is_csv: bool, data: &str) -> Result<String, String> {
-        let (mut cutter, mut all) = (Cutter::new(Layout { is_csv, ..Layout::default() }), String::new());
+        cut_for("", is_csv, data)
+    }
+
+    fn cut_for(options: &str, is_csv: bool, data: &str) -> Result<String, String> {
+        let table =
+            Table::parse(&format!("CREATE TABLE r (ts TIMESTAMP, note VARCHAR, kw INTEGER) {options}")).unwrap();
+        let layout = Layout { is_csv, ..Layout::default() };
+        let lines = Lines::new(&table.info(), &["ts", "note", "kw"].map(String::from), &layout).unwrap();
+        let (mut cutter, mut all) = (Cutter::new(&layout, lines), String::new());
         let mut row = |cells: &[u8], count| {
             all += &format!("{}{count}", String::from_utf8_lossy(cells).replace('\0', "|"));
             Ok(())
@@ -150,7 +182,30 @@ mod tests {
     fn both_formats_are_cut_alike_however_their_data_comes() {
         let expected = Ok("a\t\"b\"\n||\\N|3é|,A|2".to_owned());
         assert_eq!(cut(false, "a\\t\"b\"\\\n\t\\N\t\\\\N\r\né\t\\x2c\\101\n\\.\nmore\n"), expected);
-        assert_eq!(cut(true, "\"a\t\"\"b\"\"\n\",,\\N\r\né,\",\"A"), expected);
+        assert_eq!(cut(true, "\"a\t\"\"b\"\"\n\",,\\N\r\né,\",A\""), expected);
+        assert!(cut(true, "é,\",\"A").is_err());
         assert!(cut(true, "a,\"b\n").is_err() && cut(false, "a\\0\n").is_err());
+    }
+
+    #[test]
+    fn quotes_swallow_no_rows() {
+        let rows = |notes: [&str; 3]| String::from_iter(notes.map(|it| format!("2027-01-05 10:00,{it},5\n")));
+        for notes in [["2\" pipe", "ok", "2\" pipe"], ["\"", "ok", "\""], ["\"old", "3\"", "ok"], ["a \"b\"", "", ""]] {
+            assert!(cut(true, &rows(notes)).unwrap_err().contains("quote"), "{notes:?}");
+        }
+        let sound = rows(["\"2\"\" pipe\"", "\"1, High St\n2nd floor, left, 3\nTown\"", " \"a\" "]);
+        assert_eq!(cut(true, &sound).unwrap().matches("|5|3").count(), 3);
+    }
+
+    #[test]
+    fn a_last_line_without_an_end_is_judged_as_in_a_file() {
+        for (is_csv, start) in [(true, "t,a,"), (false, "t\ta\t")] {
+            let ending = |last: &str| format!("{}{start}{last}", format!("{start}1250\n").repeat(5));
+            let is_taken = |options, last| cut_for(options, is_csv, &ending(last)).is_ok();
+            assert!(is_taken("", "1250") && is_taken("", "12\n") && !is_taken("", "12") && !is_taken("", ""));
+            assert!(is_taken("WITH (trust_last_line = true)", "12"));
+            let strict = "WITH (require_line_end = true)";
+            assert!(!is_taken(strict, "1250") && is_taken(strict, "1250\n") && is_taken(strict, "1250\n\\."));
+        }
     }
 }

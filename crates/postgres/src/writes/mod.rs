@@ -2,6 +2,7 @@
 
 mod copy_data;
 mod doubts;
+mod lines;
 mod syntax;
 
 use std::fmt::Debug;
@@ -9,9 +10,9 @@ use std::fmt::Debug;
 use async_trait::async_trait;
 use futures::{Sink, SinkExt};
 use itertools::Itertools;
-use pgwire::api::ClientInfo;
 use pgwire::api::copy::CopyHandler;
 use pgwire::api::results::{CopyResponse, Response, Tag};
+use pgwire::api::{ClientInfo, Type};
 use pgwire::error::{PgWireError, PgWireResult};
 use pgwire::messages::PgWireBackendMessage;
 use pgwire::messages::copy::{CopyData, CopyDone, CopyFail};
@@ -25,7 +26,7 @@ pub use self::copy_data::Layout;
 use self::syntax::Cell;
 pub use self::syntax::{Target, copy, layout};
 use crate::inference::Inferred;
-use crate::parameters::{Value, name};
+use crate::parameters::{Value, declared_places, name};
 use crate::session::Session;
 use crate::statement::Text;
 use crate::{code, error, refusal, report, rows};
@@ -111,17 +112,44 @@ impl Session {
 
     /// A parameter has the type of its column.
     pub async fn infer_insert(&self, text: &Text) -> PgWireResult<Inferred> {
+        let places = self.columns_of_parameters(text).await?;
+        Ok(places.into_iter().map(|(index, column)| (index, rows::type_of(&column.sql_type))).collect())
+    }
+
+    async fn columns_of_parameters(&self, text: &Text) -> PgWireResult<Vec<(usize, Column)>> {
         let names = Vec::from_iter((0..text.parameter_count()).map(name));
         let (target, rows) = syntax::insert(&text.fill(&names, &self.scopes.lock().now)?)?;
         let (_, columns) = self.resolve(&target).await?;
         let typed = |(cell, column): (&Cell, &Column)| match cell {
-            Cell::Parameter(index) => Some((*index, rows::type_of(&column.sql_type))),
+            Cell::Parameter(index) => Some((*index, column.clone())),
             Cell::Text(_) => None,
         };
         Ok(rows.iter().flat_map(|row| row.iter().zip(&columns)).filter_map(typed).collect())
     }
 
+    /// As in Parquet, a float that has lost digits cannot be an ID. Its spelling would not show that to the reader.
+    async fn check_floats(&self, text: &Text, values: &[Value]) -> PgWireResult<()> {
+        if !values.iter().any(|it| it.has_lost_digits) {
+            return Ok(());
+        }
+        let takes_fractions = |sql_type: &str| match rows::type_of(sql_type) {
+            Type::NUMERIC => declared_places(sql_type) > 0,
+            kind => matches!(kind, Type::FLOAT4 | Type::FLOAT8),
+        };
+        for (index, Column { name: column, sql_type, .. }) in self.columns_of_parameters(text).await? {
+            if values.get(index).is_some_and(|it| it.has_lost_digits) && !takes_fractions(&sql_type) {
+                let problem = "it is a float that has lost digits: send a whole number or text, as pandas' Int64 does";
+                return Err(error(
+                    code::INVALID_VALUE,
+                    format!("parameter {}, column {column:?}: {problem}", name(index)),
+                ));
+            }
+        }
+        Ok(())
+    }
+
     pub async fn insert(&self, text: &Text, values: &[Value]) -> PgWireResult<(Response, Vec<String>)> {
+        self.check_floats(text, values).await?;
         // Some clients send a time without a type, so any parameter may be one.
         let literals = Vec::from_iter(values.iter().map(|it| format!("{}::any", it.literal)));
         let (target, lines) = syntax::insert(&text.fill(&literals, &self.scopes.lock().now)?)?;
@@ -135,7 +163,8 @@ impl Session {
     }
 
     pub async fn begin_copy(&self, target: &Target, layout: &Layout) -> PgWireResult<Response> {
-        let (rows, cutter) = (self.begin_rows(target, layout.is_csv).await?, Cutter::new(layout.clone()));
+        let rows = self.begin_rows(target, layout.is_csv).await?;
+        let cutter = Cutter::new(layout, lines::Lines::new(&rows.table, &rows.cells.columns, layout)?);
         let response = CopyResponse::new(0, rows.cells.columns.len(), futures::stream::empty());
         let Layout { has_header: awaits_header, must_header_match, .. } = *layout;
         let remarks = doubts::Remarks::new(&rows.table, layout, self.scopes.lock().now.values);

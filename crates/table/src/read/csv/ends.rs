@@ -3,8 +3,23 @@
 use itertools::Itertools;
 
 use super::CsvFile;
+use crate::Table;
 use crate::read::rows::Span;
 use crate::read::{Fault, ending};
+
+const CUT: &str = "the file stops in the middle of a line, so it looks cut short; if it is whole, end that line";
+const TRUST: &str = ", or declare trust_last_line = true";
+
+impl Table {
+    /// For lines that another protocol cuts, if the last one has no end. It is given the last cell of each.
+    pub fn check_open_last_line(&self, last_column: &[&[u8]]) -> Result<(), String> {
+        match ending::looks_cut(last_column, true) {
+            _ if self.options.requires_line_end => Err(CUT.into()),
+            true if !self.options.trusts_last_line => Err(format!("{CUT}{TRUST}")),
+            _ => Ok(()),
+        }
+    }
+}
 
 pub struct OddEnding {
     fault: Fault,
@@ -32,8 +47,6 @@ impl CsvFile {
     }
 
     fn check_last_line(&mut self) -> Result<(), Fault> {
-        const CUT: &str =
-            "the file stops in the middle of a line, so it looks cut short; if it is whole, end that line";
         let (text, width) = (&self.text, self.header.keys.len());
         if !text.is_end_added {
             return Ok(());
@@ -55,7 +68,7 @@ impl CsvFile {
         if (is_padded && self.options.short_rows.is_some())
             || ending::looks_cut(&self.column(&self.cells, last).iter().collect_vec(), is_read)
         {
-            let cures = format!(", or declare trust_last_line = true{}", self.footer_advice(last_row));
+            let cures = format!("{TRUST}{}", self.footer_advice(last_row));
             return Err(Fault::at(last_line, format!("{CUT}{cures}")));
         }
         let is_closed = crate::read::rows::between_quotes(last_cell.of(&text.bytes)).is_some();
