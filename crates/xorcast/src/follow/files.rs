@@ -40,6 +40,10 @@ impl<T: Files> Sink for T {
         Ok(cursor.map(|it| String::from_utf8(it.into())).transpose()?)
     }
 
+    fn upload_bytes(&self, parquet: &Bytes) -> Result<usize> {
+        Ok(parquet.len())
+    }
+
     async fn advance(&mut self, from: Option<&str>, delivery: &Delivery, to: &str) -> Result<bool> {
         let name = file_name(delivery.window);
         let parquet = match &delivery.rows {

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use tokio::time::{Instant, sleep, timeout};
@@ -71,6 +72,9 @@ pub struct Args {
 #[async_trait]
 trait Sink {
     async fn cursor(&mut self) -> Result<Option<String>>;
+
+    /// The most that it sends for these rows. As text they can take a hundred times the room of their Parquet.
+    fn upload_bytes(&self, parquet: &Bytes) -> Result<usize>;
 
     /// Delivers whole or not at all, and durably, and then moves the cursor. False if the cursor is no longer `from`.
     async fn advance(&mut self, from: Option<&str>, delivery: &Delivery, to: &str) -> Result<bool>;
@@ -152,7 +156,7 @@ async fn catch_up(client: &Client, args: &Args, sink: &mut dyn Sink, delivered: 
             }
             place.pass(&delivery)?;
             let next = place.text(&args.name)?;
-            let limit = SINK_WAIT_MAX + upload_time(delivery.parquet().map_or(0, |it| it.len()));
+            let limit = SINK_WAIT_MAX + upload_time(delivery.parquet().map_or(Ok(0), |it| sink.upload_bytes(it))?);
             if !in_time(limit, sink.advance(saved.as_deref(), &delivery, &next)).await? {
                 break;
             }

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use arrow::array::RecordBatch;
@@ -17,18 +18,23 @@ use tokio_postgres::{Client, Config, Transaction};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use xorcast_model::Digest;
 
-use super::Sink;
 use super::delivery::{Delivery, PROVISIONAL, Rows, reader};
+use super::{Sink, upload_time};
 use crate::exit::bad_input;
 
 const NAME_BYTES_MAX: usize = 63;
 const INSTANT: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 const CURSORS: &str = "xorcast_cursors";
-/// The timeouts end the transaction of a follower whose machine has died, which would keep its lock for hours.
+/// TCP's probes end the transaction of a follower whose machine has died, which would keep its lock for hours.
 const SETTINGS: &str = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET LOCAL timezone = 'UTC';
     SET LOCAL datestyle = 'ISO'; SET LOCAL extra_float_digits = 3; SET LOCAL synchronous_commit = on;
-    SET LOCAL lock_timeout = '30s'; SET LOCAL statement_timeout = '300s';
-    SET LOCAL idle_in_transaction_session_timeout = '60s'";
+    SET LOCAL lock_timeout = '30s'; SET LOCAL tcp_keepalives_idle = 60; SET LOCAL tcp_keepalives_interval = 10;
+    SET LOCAL tcp_keepalives_count = 6";
+/// These end that of one which hangs. The time that rows take to arrive counts against both, and is added.
+const TIMEOUTS: [(&str, Duration); 2] =
+    [("statement_timeout", Duration::from_secs(300)), ("idle_in_transaction_session_timeout", Duration::from_secs(60))];
+/// Before each value of an array.
+const LENGTH_BYTES: usize = 4;
 
 pub struct Postgres {
     client: Client,
@@ -40,6 +46,12 @@ struct Locked<'a> {
     transaction: Transaction<'a>,
     name: &'a str,
     quoted: String,
+}
+
+fn settings(upload_bytes: usize) -> String {
+    let milliseconds = |limit: Duration| (limit + upload_time(upload_bytes)).as_millis().min(i32::MAX as u128);
+    let timeouts = TIMEOUTS.map(|(name, limit)| format!("SET LOCAL {name} = {}", milliseconds(limit)));
+    format!("{SETTINGS}; {}", timeouts.join("; "))
 }
 
 fn quoted(name: &str) -> String {
@@ -108,10 +120,10 @@ impl Postgres {
         Ok(Self { client, name: table.to_owned() })
     }
 
-    async fn begin(&mut self) -> Result<Locked<'_>> {
+    async fn begin(&mut self, upload_bytes: usize) -> Result<Locked<'_>> {
         let table =
             Locked { transaction: self.client.transaction().await?, name: &self.name, quoted: quoted(&self.name) };
-        table.transaction.batch_execute(SETTINGS).await?;
+        table.transaction.batch_execute(&settings(upload_bytes)).await?;
         table.lock(table.name).await.context("another follower writes to this table")?;
         Ok(table)
     }
@@ -243,13 +255,25 @@ impl Locked<'_> {
 #[async_trait]
 impl Sink for Postgres {
     async fn cursor(&mut self) -> Result<Option<String>> {
-        let table = self.begin().await?;
+        let table = self.begin(0).await?;
         let cursor = table.cursor().await?;
         Ok(table.transaction.commit().await.map(|()| cursor)?)
     }
 
+    /// Each value may be sent twice: to see that its column holds it, and by `COPY`.
+    fn upload_bytes(&self, parquet: &Bytes) -> Result<usize> {
+        let mut bytes = 0;
+        for batch in reader(parquet)?.build()? {
+            let (batch, mut csv) = (batch?, Vec::new());
+            xorcast_table::write_csv_rows(&batch, &mut csv)?;
+            bytes += 2 * csv.len() + LENGTH_BYTES * batch.num_rows() * batch.num_columns();
+        }
+        Ok(bytes)
+    }
+
     async fn advance(&mut self, from: Option<&str>, delivery: &Delivery, to: &str) -> Result<bool> {
-        let table = self.begin().await?;
+        let upload_bytes = delivery.parquet().map_or(Ok(0), |it| self.upload_bytes(it))?;
+        let table = self.begin(upload_bytes).await?;
         if table.cursor().await?.as_deref() != from {
             return Ok(false);
         }
@@ -260,5 +284,19 @@ impl Sink for Postgres {
         let save = format!("INSERT INTO {CURSORS} VALUES ($1, $2) ON CONFLICT (table_name) DO UPDATE SET cursor = $2");
         table.transaction.execute(&save, &[&table.name, &to]).await?;
         Ok(table.transaction.commit().await.map(|()| true)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_servers_limits_leave_time_for_the_rows_to_arrive() {
+        assert!(
+            settings(690_000)
+                .contains("statement_timeout = 990000; SET LOCAL idle_in_transaction_session_timeout = 750000")
+        );
+        assert!(settings(1 << 40).ends_with(&format!("= {}", i32::MAX)));
     }
 }

@@ -12,6 +12,7 @@ use arrow::error::ArrowError;
 use arrow::json::WriterBuilder;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, JsonArray, NullableEncoder};
 use async_trait::async_trait;
+use bytes::Bytes;
 use reqwest::header::CONTENT_TYPE;
 use url::Url;
 use xorcast_model::Digest;
@@ -71,13 +72,7 @@ impl Webhook {
         body.pop();
         body.extend(b",\"rows\":");
         if let Some(parquet) = delivery.parquet() {
-            let mut rows = WriterBuilder::new()
-                .with_explicit_nulls(true)
-                .with_timestamp_format("%Y-%m-%dT%H:%M:%S%.fZ".into())
-                .with_encoder_factory(Arc::new(OddValuesAsText))
-                .build::<_, JsonArray>(&mut body);
-            reader(parquet)?.build()?.try_for_each(|batch| rows.write(&batch?))?;
-            rows.finish()?;
+            write_rows(parquet, &mut body)?;
         } else {
             body.extend(b"null");
         }
@@ -94,10 +89,25 @@ impl Webhook {
     }
 }
 
+fn write_rows(parquet: &Bytes, body: &mut Vec<u8>) -> Result<()> {
+    let mut rows = WriterBuilder::new()
+        .with_explicit_nulls(true)
+        .with_timestamp_format("%Y-%m-%dT%H:%M:%S%.fZ".into())
+        .with_encoder_factory(Arc::new(OddValuesAsText))
+        .build::<_, JsonArray>(body);
+    reader(parquet)?.build()?.try_for_each(|batch| rows.write(&batch?))?;
+    Ok(rows.finish()?)
+}
+
 #[async_trait]
 impl Sink for Webhook {
     async fn cursor(&mut self) -> Result<Option<String>> {
         Ok(read_if_there(&self.cursor_path)?.map(String::from_utf8).transpose()?)
+    }
+
+    fn upload_bytes(&self, parquet: &Bytes) -> Result<usize> {
+        let mut body = Vec::new();
+        write_rows(parquet, &mut body).map(|()| body.len())
     }
 
     async fn advance(&mut self, from: Option<&str>, delivery: &Delivery, to: &str) -> Result<bool> {
