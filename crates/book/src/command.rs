@@ -105,6 +105,9 @@ pub enum Command {
         seen: Position,
         #[n(1)]
         change: Box<Command>,
+        /// See [`Command::asked_at`].
+        #[n(2)]
+        asked_at: Option<Position>,
     },
     /// Its members are read from it from now on, and what had them before is freed. It gets its ID here.
     #[n(20)]
@@ -240,7 +243,7 @@ impl From<input::Command> for Command {
 
 impl Command {
     pub fn as_of(self, seen: Position) -> Self {
-        Self::AsOf { seen, change: Box::new(self) }
+        Self::AsOf { seen, change: Box::new(self), asked_at: None }
     }
 
     /// Without its condition.

@@ -3,13 +3,17 @@
 //!
 //! So each thing that an operator can change has a revision number: the position of its last change. A request says which
 //! position it saw. Only a client that still waits can tell that its request is no stale copy, so it is told to ask again.
+//!
+//! A box that is paused or cut off may read the position long after its client has gone. So the client is handed one, and
+//! sends it back with the request. Whatever anyone asks for once that client has stopped waiting lies after that position.
 
 use minicbor::{Decode, Encode};
-use xorcast_input::{self as input, Intake, Position, Rule};
+use xorcast_input::{self as input, Intake, Position, Rule, Rules};
 use xorcast_model::Digest;
 
+use crate::command::Verdict;
 use crate::stored::{List, Map};
-use crate::{Command, Refusal, ScheduleChange, State};
+use crate::{Command, NormalChange, Refusal, ScheduleChange, State};
 
 const CHANGES_MAX: usize = 20_000;
 
@@ -28,6 +32,66 @@ pub(crate) enum Subject {
     Backfills(#[n(0)] String),
     #[n(4)]
     Cancellation(#[n(0)] String),
+    /// Any request about it that has succeeded, even if it changed nothing.
+    #[n(5)]
+    Requests(#[n(0)] Topic, #[n(1)] String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+pub(crate) enum Topic {
+    #[n(0)]
+    Table,
+    #[n(1)]
+    Schedule,
+    #[n(2)]
+    Job,
+    #[n(3)]
+    Setting,
+}
+
+impl Command {
+    /// The same for a client that was still waiting when the log was at `position`, if a later request could be undone
+    /// by it. One that has named no position gives the highest.
+    pub fn asked_at(&self, position: Position, rules: Rules) -> Option<Self> {
+        let is_ordered = rules.has(Rule::OrderedRequests) && self.change().topic().is_some();
+        let seen = match *self {
+            Self::AsOf { seen, .. } => seen.min(position),
+            _ if is_ordered => position,
+            _ => return None,
+        };
+        Some(Self::AsOf { seen, change: Box::new(self.change().clone()), asked_at: is_ordered.then_some(position) })
+    }
+
+    fn topic(&self) -> Option<Subject> {
+        use input::Command::{AlterTable, CreateTable, DropTable, LoadLookup, SetRetention};
+        let (topic, name) = match self {
+            Self::Input(CreateTable { name, .. } | AlterTable { name, .. } | DropTable { name, .. }) => {
+                (Topic::Table, name)
+            }
+            Self::Input(SetRetention { table, .. } | LoadLookup { table, .. }) => (Topic::Table, table),
+            Self::Input(deed @ input::Command::Intake { table, .. }) if deed.describe().is_some() => {
+                (Topic::Table, table)
+            }
+            Self::Backdate(backdating) => (Topic::Table, &backdating.table),
+            Self::Schedules(
+                ScheduleChange::Set { name, .. }
+                | ScheduleChange::Remove { name, .. }
+                | ScheduleChange::Backfill { name, .. },
+            )
+            | Self::Normal { schedule: name, change: NormalChange::Accept { .. } } => (Topic::Schedule, name),
+            Self::Submit(submission) if !crate::is_query_id(&submission.id) => (Topic::Job, &submission.id),
+            Self::Cancel { job, .. } if !crate::is_query_id(job) => (Topic::Job, job),
+            Self::SetSetting { name, .. } => (Topic::Setting, name),
+            _ => return None,
+        };
+        Some(Subject::Requests(topic, name.clone()))
+    }
+
+    /// Loads may come in any order, and all the time.
+    fn holds_up_others(&self) -> bool {
+        !matches!(self, Self::Input(input::Command::Intake { intake: Intake::Load { .. }, .. }))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
@@ -60,6 +124,27 @@ impl Revisions {
 }
 
 impl State {
+    pub(crate) fn in_its_turn(
+        &mut self,
+        asked_at: Option<Position>,
+        change: Command,
+        execute: fn(&mut Self, Command) -> Verdict,
+    ) -> Verdict {
+        let asked_at = asked_at.filter(|_| self.rules().has(Rule::OrderedRequests));
+        let Some((asked_at, topic)) = asked_at.and_then(|at| Some((at, change.topic()?))) else {
+            return execute(self, change);
+        };
+        if self.revisions.of(&topic) > asked_at {
+            return Err(Refusal::Overtaken);
+        }
+        let holds_up_others = change.holds_up_others();
+        let applied = execute(self, change)?;
+        if holds_up_others {
+            self.revisions.raise(topic, self.position);
+        }
+        Ok(applied)
+    }
+
     pub(crate) fn check_not_overtaken(&self, seen: Position, change: &Command) -> Result<(), Refusal> {
         let subject = match change {
             Command::AsOf { .. } => return Err(Refusal::Invalid("a change can have only one condition".into())),

@@ -21,7 +21,8 @@ use crate::manifests::{Manifests, needed_for};
 use crate::message::{Reply, Request};
 use crate::reads::Read;
 use crate::{
-    Applied, Command, Config, Error, Interest, Job, Leadership, Owner, Refusal, Result, Rules, holders, input, service,
+    Applied, Asker, Command, Config, Error, Interest, Job, Leadership, Owner, Refusal, Result, Rules, holders, input,
+    service,
 };
 
 const CHANGED_RESULTS_MAX: usize = 1_024;
@@ -113,6 +114,9 @@ impl Catalog {
     /// reach the voters is added to the deadline.
     pub async fn propose(&self, command: Command, deadline: Instant) -> Result<Applied> {
         let (haste, short) = self.shared.listed.lock().begin(&command);
+        if let Some(asked) = Asker::with_condition(&command, self.rules()) {
+            return self.propose_as_it_is(&asked, haste, deadline).await.inspect(|_| Asker::note_success());
+        }
         if let Some(short) = short {
             match self.propose_as_it_is(&short, haste, deadline).await {
                 Err(Error::Refused(Refusal::Input(input::Refusal::NeedsWholeReceipt))) => {}

@@ -8,10 +8,11 @@
 //! | `held_cautions`, `held_results`, `holders`, `outdated_results` | What boxes hold in case the log is lost |
 //! | `hand_in`, `restoring`, `amnesia` | How that comes back after a forced recovery |
 //! | `message`, `service`, `reads` | What boxes ask of each other |
-//! | `catalog`, `leadership`, `listed`, `manifests`, `interest`, `error` | The handles that the rest of a box uses |
+//! | `catalog`, `asker`, `leadership`, `listed`, `manifests`, `interest`, `error` | The handles that the rest of a box uses |
 
 mod amnesia;
 mod application;
+mod asker;
 mod catalog;
 mod entry;
 mod error;
@@ -33,6 +34,7 @@ mod restoring;
 mod service;
 
 pub use amnesia::GridClock;
+pub use asker::Asker;
 pub use catalog::Catalog;
 pub use error::{Error, Result};
 pub use interest::Interest;

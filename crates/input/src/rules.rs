@@ -83,6 +83,8 @@ pub enum Rule {
     OrderedRecovery,
     /// Every doubt about a job's input is in its pin, and a payment names the files that paid.
     PinnedDoubts,
+    /// A client's change does nothing once another has been made to the same table, schedule, job or setting.
+    OrderedRequests,
 }
 
 impl Rule {
@@ -94,6 +96,7 @@ impl Rule {
             LoadDebts | StatedReach | Conflicts | SkippedRows | KnownShares | ConfirmedTables | DeclaredSources
             | ProvedStreams | RememberedInput | BackdatedLookups | ZonesOfResults | ThirdTableOptions | ShortPath
             | Warnings | FirstResults => Rules::V3,
+            OrderedRequests => Rules::V4,
             StatedAllClears | KeptBoards | BoundedEntries | OrderedRecovery | PinnedDoubts => Rules::V4,
         }
     }

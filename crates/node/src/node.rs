@@ -207,7 +207,10 @@ impl Node {
         change: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         let (done, outcome) = tokio::sync::oneshot::channel();
-        self.spawn_for_request(async move { drop(done.send(change.await)) });
+        match xorcast_catalog::Asker::current() {
+            Some(asker) => self.spawn_for_request(async move { drop(done.send(asker.serve(change).await)) }),
+            None => self.spawn_for_request(async move { drop(done.send(change.await)) }),
+        }
         outcome.await.map_err(|_| Error::unavailable("this box is shutting down"))?
     }
 

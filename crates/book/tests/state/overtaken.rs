@@ -45,6 +45,33 @@ fn a_stale_copy_of_a_request_undoes_nothing_that_followed_its_repeat() {
 }
 
 #[test]
+fn a_request_whose_client_has_gone_does_nothing_after_any_later_one_on_its_subject() {
+    let by = Stamp::default;
+    let retention = |retention_s| InputCommand::SetRetention { table: TABLE.into(), retention_s, by: by() }.into();
+    let withdraw =
+        intake(Intake::Withdraw { whom: Whom::Box(NodeId(0)), window: WINDOW, file: "1.csv".into(), by: by() });
+    let backfill =
+        Command::Schedules(ScheduleChange::Backfill { name: "load".into(), windows: [WINDOW].into(), by: by() });
+    let cases: [(Command, Command); 5] = [
+        (retention(Some(10)), retention(Some(86_400))),
+        // The later one changes nothing.
+        (retention(Some(10)), retention(None)),
+        (intake(Intake::VouchForSpan { span: nth(0)..nth(2), by: by() }), withdraw),
+        (backfill, load(nth(2))),
+        (Command::Submit(submission("j")), cancel()),
+    ];
+    for (stale, later) in cases {
+        let mut state = after([add(file(0, 1)), Command::Submit(submission("j")), load(nth(0))]);
+        let (handed_out, rules) = (state.position(), state.rules());
+        state.apply(later.asked_at(u64::MAX, rules).unwrap()).unwrap();
+        // Its box reads the position only now.
+        let late = stale.clone().as_of(state.position());
+        assert_eq!(state.apply(late.asked_at(handed_out, rules).unwrap()), Err(Refusal::Overtaken), "{stale:?}");
+        state.apply(stale.asked_at(state.position(), rules).unwrap()).unwrap();
+    }
+}
+
+#[test]
 fn two_requests_that_make_the_same_table_at_once_both_succeed() {
     let mut state = after([]);
     let request = create("new", false).as_of(state.position());

@@ -7,7 +7,7 @@ use axum::routing::{MethodFilter, get, on};
 use axum::{Json, Router};
 
 use super::openapi::{Document, Signature};
-use super::{Api, Role, auth};
+use super::{Api, Role, auth, order};
 
 pub(super) struct Routes {
     api: Api,
@@ -51,8 +51,12 @@ impl Routes {
         H: Handler<T, Api> + Signature<A>,
     {
         self.document.add::<A, H>(&method, path, role, summary);
+        let may_change = method == Method::POST;
         let mut route = on(MethodFilter::try_from(method).expect("a standard method"), handler);
         if let Some(role) = role {
+            if may_change {
+                route = route.route_layer(from_fn_with_state(self.api.clone(), order::keep));
+            }
             route = route.route_layer(from_fn_with_state((self.api.clone(), role), auth::require));
         }
         self.router = std::mem::take(&mut self.router).route(path, route);

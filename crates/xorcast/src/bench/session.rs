@@ -125,7 +125,7 @@ impl<'a> Session<'a> {
     /// The plan, each cell's design, and what the cluster would choose now that it has run the job.
     pub async fn explanation(&self) -> Result<String> {
         let request = Explain { sql: self.task.sql.clone(), windows: Vec::new() };
-        Ok(self.client.post::<Explanation>("/v1/explain", &request).await?.text)
+        Ok(self.client.post_in_any_order::<Explanation>("/v1/explain", &request).await?.text)
     }
 
     pub fn draw_faults(&self, span_s: f64, seed: u64) -> Vec<Strike> {

@@ -9,7 +9,7 @@ use xorcast_node::Error;
 use xorcast_node::api::{Acknowledged, Ingest, SendReceipt, Upload};
 use xorcast_node::http::INBOX_FOLDER;
 
-use super::{Client, json};
+use super::{Client, in_order, json};
 use crate::cluster::NodeState;
 use crate::exit::bad_file;
 use crate::host::now_unix_ms;
@@ -24,7 +24,10 @@ impl Client {
         let deliver = async {
             let files = stream::iter(files).then(|file| self.hand_over(&node, file)).try_collect().await?;
             let request = Ingest { files, ..request };
-            let answer = json(self.request(&node, Method::POST, "/v1/ingest").json(&request)).await;
+            let post = || self.request(&node, Method::POST, "/v1/ingest").json(&request);
+            // It may be a lookup table's new version. Merges wait for each other on the box.
+            let may_replace = request.window.is_none() && request.merge_on.is_none();
+            let answer = if may_replace { in_order(post).await } else { json(post()).await };
             Ok(answer.map_err(|miss| miss.into_error(&node))?)
         };
         tokio::select! {

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use xorcast_node::api::{LiveQuery, Status};
 use xorcast_node::{Error, ErrorKind};
 
-use super::{Client, HEDGE_DELAY, Miss, PATIENCE, json, send};
+use super::{Client, HEDGE_DELAY, Miss, PATIENCE, body, json, parsed, send_within};
 use crate::cluster::NodeState;
 
 const LEADER_SEARCH_MAX: Duration = Duration::from_secs(2);
@@ -30,8 +30,8 @@ impl Client {
             query.wait_ms = wait.saturating_sub(began.elapsed()).min(ONE_WAIT_MAX).as_millis() as u64;
             let ask = async {
                 let response =
-                    send(self.request(&node, Method::GET, "/v1/live").query(&query).timeout(2 * PATIENCE)).await?;
-                Ok::<_, Miss>((response.headers().clone(), response.bytes().await?))
+                    send_within(2 * PATIENCE, self.request(&node, Method::GET, "/v1/live").query(&query)).await?;
+                Ok::<_, Miss>((response.headers().clone(), body(response).await?))
             };
             let patience = if named.is_some() { wait } else { wait.max(PATIENCE) };
             match ask.await.map_err(|miss| miss.into_error(&node)) {
@@ -51,9 +51,8 @@ impl Client {
             Some(name) => nodes[NodeState::position(&nodes, name)?].clone(),
             None => self.box_in_best_reach().await?,
         };
-        Ok(json(self.request(&node, Method::GET, path).timeout(PATIENCE))
-            .await
-            .map_err(|miss| miss.into_error(&node))?)
+        let ask = async { parsed(send_within(PATIENCE, self.request(&node, Method::GET, path)).await?).await };
+        Ok(ask.await.map_err(|miss| miss.into_error(&node))?)
     }
 
     async fn box_in_best_reach(&self) -> Result<NodeState, Error> {

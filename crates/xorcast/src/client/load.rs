@@ -10,7 +10,7 @@ use reqwest::Method;
 use xorcast_node::api::{Acknowledged, Load, Stage, StagedFile, Values};
 use xorcast_node::{Error, ErrorKind};
 
-use super::{Client, json};
+use super::{Client, in_order, json};
 use crate::cluster::NodeState;
 use crate::input::InputFile;
 
@@ -54,9 +54,9 @@ impl Client {
             let staged = stream::iter(files.iter().enumerate()).map(stage).buffered(FILES_AT_ONCE_MAX);
             let (files, acknowledged): (Vec<StagedFile>, Vec<_>) = staged.try_collect().await?;
             let node = self.named(&files[0].node)?;
-            let is_new = self
-                .tell(&node, "/v1/load", &Load { table: table.to_owned(), files, replaces: replaces.into() })
-                .await?;
+            let load = Load { table: table.to_owned(), files, replaces: replaces.into() };
+            let commit = in_order(|| self.request(&node, Method::POST, "/v1/load").json(&load));
+            let is_new = self.unless_silent(&node, commit).await?;
             anyhow::Ok((acknowledged, is_new))
         };
         for _ in 1..ATTEMPTS_MAX {

@@ -19,11 +19,11 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use reqwest::{Method, RequestBuilder, Response};
+use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep_until, timeout};
-use xorcast_node::http::Role;
+use xorcast_node::http::{POSITION_HEADER, POSITION_WANTED, Role};
 use xorcast_node::{Error, ErrorKind};
 
 pub use self::backup::BackupClient;
@@ -46,6 +46,8 @@ const ONE_BOX_WAIT_MAX: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(30);
 
 const DOWNLOAD_WAIT_MAX: Duration = Duration::from_secs(240);
+/// Between two pieces of an answer. One that moves may take any time.
+const STILLNESS_MAX: Duration = Duration::from_secs(20);
 
 pub struct Client {
     http: reqwest::Client,
@@ -84,26 +86,49 @@ impl Client {
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str, query: &impl Serialize) -> Result<T, Error> {
-        self.any_box(PATIENCE, async |node| json(self.request(node, Method::GET, path).query(query)).await).await
+        // Only the wait for an answer's start is hedged: more copies of a long one would share the link.
+        let ask = async |node: &NodeState| {
+            Ok((node.clone(), send(self.request(node, Method::GET, path).query(query)).await?))
+        };
+        let mut give_up = None;
+        loop {
+            let (node, response) = self.any_box(PATIENCE, ask).await?;
+            match parsed(response).await {
+                Err(_) if Instant::now() < *give_up.get_or_insert(Instant::now() + PATIENCE) => {
+                    self.nodes.lock().rotate_left(1);
+                    sleep_until(Instant::now() + HEDGE_DELAY).await
+                }
+                answer => return answer.map_err(|miss| miss.into_error(&node)),
+            }
+        }
     }
 
+    /// For a change. No copy of it takes effect after a later one.
     pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, Error> {
+        self.any_box(PATIENCE, async |node| in_order(|| self.request(node, Method::POST, path).json(body)).await).await
+    }
+
+    /// For a request that can undo nothing, or that must work without a log.
+    pub async fn post_in_any_order<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, Error> {
         self.any_box(PATIENCE, async |node| json(self.request(node, Method::POST, path).json(body)).await).await
     }
 
     /// For a request that is too costly to hedge. Boxes take turns, and one that is silent is passed over.
     pub async fn download(&self, path: &str, query: &impl Serialize) -> Result<Bytes, Error> {
         let (give_up, mut nodes) = (Instant::now() + DOWNLOAD_WAIT_MAX, self.nodes.lock().clone());
+        // It grows, since a handshake over a long round trip takes longer.
+        let mut ready_wait = HEDGE_DELAY * 5;
         loop {
             nodes.shuffle(&mut rand::rng());
             let node = &nodes[0];
             let ask = async {
-                send(self.request(node, Method::GET, "/ready").timeout(HEDGE_DELAY * 5)).await?;
-                let request = self.request(node, Method::GET, path).query(query).timeout(DOWNLOAD_WAIT_MAX / 4);
-                Ok::<_, Miss>(send(request).await?.bytes().await?)
+                send(self.request(node, Method::GET, "/ready").timeout(ready_wait)).await?;
+                let request = self.request(node, Method::GET, path).query(query);
+                body(send_within(DOWNLOAD_WAIT_MAX / 4, request).await?).await
             };
             match self.unless_silent(node, ask).await {
                 Err(error) if error.kind == ErrorKind::Unavailable && Instant::now() < give_up => {
+                    ready_wait = ANSWER_WAIT_MAX.min(ready_wait + HEDGE_DELAY * 2);
                     sleep_until(Instant::now() + HEDGE_DELAY).await
                 }
                 outcome => return outcome,
@@ -152,8 +177,8 @@ impl Client {
                 () = sleep_until(give_up) => break,
                 () = sleep_until(next_turn), if asked.len() < ASKED_AT_ONCE_MAX.min(nodes.len()) => {
                     let turn = turns.find(|&turn| !is_asked[turn]).expect("fewer are being asked than there are");
-                    let answer = timeout(ANSWER_WAIT_MAX, ask(&nodes[turn]));
-                    asked.push(async move { (turn, answer.await.unwrap_or_else(|_| Err(Miss::Silent("timed out".into())))) });
+                    let answer = in_time(ANSWER_WAIT_MAX, ask(&nodes[turn]));
+                    asked.push(async move { (turn, answer.await) });
                     is_asked[turn] = true;
                     next_turn = Instant::now() + HEDGE_DELAY;
                 }
@@ -200,12 +225,46 @@ impl Client {
 }
 
 async fn send(request: RequestBuilder) -> Result<Response, Miss> {
-    let response = request.send().await?;
+    successful(request.send().await?).await
+}
+
+async fn successful(response: Response) -> Result<Response, Miss> {
     if response.status().is_success() { Ok(response) } else { Err(Miss::Said(response.json().await?)) }
 }
 
 async fn json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, Miss> {
-    Ok(send(request).await?.json().await?)
+    parsed(send(request).await?).await
+}
+
+/// `wait` is for the answer's start.
+async fn send_within(wait: Duration, request: RequestBuilder) -> Result<Response, Miss> {
+    in_time(wait, send(request)).await
+}
+
+async fn body(mut response: Response) -> Result<Bytes, Miss> {
+    let mut all = Vec::new();
+    while let Some(piece) = in_time(STILLNESS_MAX, async { Ok(response.chunk().await?) }).await? {
+        all.extend_from_slice(&piece);
+    }
+    Ok(all.into())
+}
+
+async fn parsed<T: DeserializeOwned>(response: Response) -> Result<T, Miss> {
+    serde_json::from_slice(&body(response).await?).map_err(|error| Miss::Silent(error.to_string()))
+}
+
+async fn in_time<T>(wait: Duration, work: impl Future<Output = Result<T, Miss>>) -> Result<T, Miss> {
+    timeout(wait, work).await.unwrap_or_else(|_| Err(Miss::Silent("timed out".into())))
+}
+
+/// The box acts only once it has been sent back a position of the log, which shows that we were still waiting then.
+/// One of release 0.8.0 acts at once.
+async fn in_order<T: DeserializeOwned>(request: impl Fn() -> RequestBuilder) -> Result<T, Miss> {
+    let response = request().header(POSITION_HEADER, POSITION_WANTED).send().await?;
+    match response.headers().get(POSITION_HEADER).filter(|_| response.status() == StatusCode::PRECONDITION_REQUIRED) {
+        Some(position) => json(request().header(POSITION_HEADER, position)).await,
+        None => parsed(successful(response).await?).await,
+    }
 }
 
 impl From<reqwest::Error> for Miss {
@@ -237,5 +296,26 @@ impl Miss {
             }
             Self::Said(error) => error,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::stream;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_answer_takes_any_time_for_as_long_as_it_moves() {
+        let with_gaps = async |gap: Duration| {
+            let piece = move |_| async move {
+                tokio::time::sleep(gap).await;
+                std::io::Result::Ok("x")
+            };
+            let pieces = reqwest::Body::wrap_stream(stream::iter(0..1_000).then(piece));
+            body(axum::http::Response::new(pieces).into()).await.ok().map(|it| it.len())
+        };
+        assert_eq!(with_gaps(STILLNESS_MAX / 2).await, Some(1_000));
+        assert_eq!(with_gaps(STILLNESS_MAX * 2).await, None);
     }
 }

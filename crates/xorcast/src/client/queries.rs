@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use xorcast_node::api::Sql;
 use xorcast_node::{Error, ErrorKind};
 
-use super::{Client, HEDGE_DELAY, Miss, ONE_BOX_WAIT_MAX, PATIENCE, send};
+use super::{Client, HEDGE_DELAY, Miss, ONE_BOX_WAIT_MAX, PATIENCE, body, parsed, send, send_within};
 use crate::cluster::NodeState;
 
 const SMALL_QUERY_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -26,7 +26,7 @@ impl Answer {
     async fn of(response: Response) -> Result<Self, Miss> {
         let notices = response.headers().get_all("xorcast-notice").iter();
         let notices = notices.map(|it| String::from_utf8_lossy(it.as_bytes()).replace("\\\"", "\"")).collect();
-        Ok(Self { notices, file: response.bytes().await? })
+        Ok(Self { notices, file: body(response).await? })
     }
 }
 
@@ -41,15 +41,14 @@ impl Client {
     }
 
     pub async fn query(&self, request: &Sql) -> Result<Answer, Error> {
-        let build =
-            |node: &NodeState| self.request(node, Method::POST, "/v1/sql").json(request).timeout(QUERY_WAIT_MAX);
-        self.in_turn(build, Answer::of).await
+        let build = |node: &NodeState| self.request(node, Method::POST, "/v1/sql").json(request);
+        self.in_turn(QUERY_WAIT_MAX, build, Answer::of).await
     }
 
     /// For a request with `wait_ms`.
     pub async fn wait_for<T: DeserializeOwned>(&self, path: &str, query: &impl Serialize) -> Result<T, Error> {
-        let build = |node: &NodeState| self.request(node, Method::GET, path).query(query).timeout(LONG_POLL_WAIT_MAX);
-        self.in_turn(build, async |response: Response| Ok(response.json().await?)).await
+        let build = |node: &NodeState| self.request(node, Method::GET, path).query(query);
+        self.in_turn(LONG_POLL_WAIT_MAX, build, parsed).await
     }
 
     pub(super) async fn unless_silent<T>(
@@ -66,6 +65,7 @@ impl Client {
     /// It stays with a box for as long as that answers.
     async fn in_turn<T>(
         &self,
+        wait: Duration,
         build: impl Fn(&NodeState) -> RequestBuilder,
         read: impl AsyncFn(Response) -> Result<T, Miss>,
     ) -> Result<T, Error> {
@@ -74,7 +74,7 @@ impl Client {
             let node = self.nodes.lock()[0].clone();
             let ask = async {
                 send(self.request(&node, Method::GET, "/ready").timeout(ONE_BOX_WAIT_MAX)).await?;
-                read(send(build(&node)).await?).await
+                read(send_within(wait, build(&node)).await?).await
             };
             match self.unless_silent(&node, ask).await {
                 Err(error)

@@ -34,7 +34,8 @@ pub async fn found(dir: &Path, client: &Client) -> Result<()> {
         return Err(Error::new(ErrorKind::NotNow, message).into());
     }
     // The client may ask several boxes, and the key tells them that it is one request.
-    let outcome: Result<(), Error> = client.post(&format!("/v1/found?key={}", rand::random::<u64>()), &()).await;
+    let outcome: Result<(), Error> =
+        client.post_in_any_order(&format!("/v1/found?key={}", rand::random::<u64>()), &()).await;
     if outcome.as_ref().err().is_none_or(|error| error.kind == ErrorKind::NotNow) {
         mark_founded(dir)?;
     }
@@ -43,7 +44,7 @@ pub async fn found(dir: &Path, client: &Client) -> Result<()> {
 
 /// Returns once the log serves, however long it takes to get back what the boxes hold.
 pub async fn recover(client: &Client) -> Result<()> {
-    client.post::<()>("/v1/recover", &()).await?;
+    client.post_in_any_order::<()>("/v1/recover", &()).await?;
     let mut next_report = Instant::now();
     loop {
         let status: Status = client.get("/v1/status", &()).await?;

@@ -105,6 +105,6 @@ fn print_line(job: &Job) -> Result<()> {
 
 pub async fn explain(args: ExplainArgs) -> Result<()> {
     let request = Explain { sql: read_text(&args.sql)?, windows: args.window.iter().map(Window::to_string).collect() };
-    let explanation: Explanation = args.cluster.client()?.post("/v1/explain", &request).await?;
+    let explanation: Explanation = args.cluster.client()?.post_in_any_order("/v1/explain", &request).await?;
     print(explanation.text.trim_end())
 }

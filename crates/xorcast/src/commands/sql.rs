@@ -51,7 +51,7 @@ pub async fn sql(args: Args) -> Result<()> {
     };
     let (client, folder, mut has_ended) = (args.cluster.client()?, temporary_folder()?, false);
     // It outlives a signal, since the query may be about to start.
-    let started = client.post::<StartedQuery>("/v1/queries", &request).shared();
+    let started = client.post_in_any_order::<StartedQuery>("/v1/queries", &request).shared();
     let path = folder.path().join("answer.csv");
     let outcome = interruptible(async {
         has_ended = true;

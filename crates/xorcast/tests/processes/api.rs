@@ -1,9 +1,12 @@
 //! The HTTP API, as a client other than ours meets it.
 
 use std::io::{Read, Write};
-use std::net::{Shutdown, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
+use std::thread;
 
+use parking_lot::Mutex;
 use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
 
@@ -35,6 +38,57 @@ async fn a_misspelt_parameter_that_would_choose_the_answer_is_refused() {
         let (status, said) = reader.call(Method::GET, &format!("/v1/{path}windw=1"), "").await;
         assert!(status == StatusCode::BAD_REQUEST && said.contains("windw"), "{path}: {said}");
     }
+}
+
+/// Runs a command through a relay to the first box, and gives what it sent on each connection.
+fn sent_by(site: &Site, words: &str) -> Vec<Vec<u8>> {
+    let (listener, mut state) = (TcpListener::bind("127.0.0.1:0").unwrap(), site.json("c/cluster.json"));
+    let (address, sent) = (address_of_first_box(site), Arc::new(Mutex::new(Vec::new())));
+    state["nodes"].as_array_mut().unwrap().truncate(1);
+    state["nodes"][0]["api"] = format!("http://{}", listener.local_addr().unwrap()).into();
+    std::fs::create_dir_all(site.path("far")).unwrap();
+    site.write("far/cluster.json", &state.to_string());
+    site.write("far/admin.token", &site.read("c/admin.token"));
+    let record = sent.clone();
+    thread::spawn(move || {
+        for (index, mut near) in listener.incoming().flatten().enumerate() {
+            let (mut far, record) = (TcpStream::connect(&address).unwrap(), record.clone());
+            let (mut answers, mut back) = (far.try_clone().unwrap(), near.try_clone().unwrap());
+            record.lock().push(Vec::new());
+            thread::spawn(move || std::io::copy(&mut answers, &mut back));
+            thread::spawn(move || {
+                let mut piece = [0; 4096];
+                while let Ok(length @ 1..) = near.read(&mut piece) {
+                    record.lock()[index].extend_from_slice(&piece[..length]);
+                    far.write_all(&piece[..length]).unwrap();
+                }
+            });
+        }
+    });
+    site.ok(&format!("{words} --cluster far"));
+    sent.lock().clone()
+}
+
+fn address_of_first_box(site: &Site) -> String {
+    site.node(0)["api"].as_str().unwrap().replace("http://", "")
+}
+
+#[tokio::test]
+async fn a_copy_of_a_command_that_a_box_gets_late_undoes_no_later_command() {
+    let site = Site::with_small_table();
+    let admin = Caller::new(&site, &site.read("c/admin.token"));
+    let mut stale = sent_by(&site, "table retention --table t --seconds 100000");
+    stale.extend(sent_by(&site, "schedule set --name s --sql sum.sql"));
+    let correction = json!({ "table": "t", "retention_s": 200_000 });
+    assert_eq!(admin.call(Method::POST, "/v1/table/retention", correction).await.0, StatusCode::OK);
+    site.ok("schedule remove --cluster c --name s");
+    for requests in stale {
+        let mut late = TcpStream::connect(address_of_first_box(&site)).unwrap();
+        late.write_all(&[&requests, &b"GET /health HTTP/1.1\r\nconnection: close\r\n\r\n"[..]].concat()).unwrap();
+        assert!(std::io::read_to_string(late).unwrap().ends_with("up\n"));
+    }
+    assert!(admin.call(Method::GET, "/v1/tables", "").await.1.contains(r#""retention_s":200000"#));
+    assert_eq!(admin.call(Method::GET, "/v1/schedules", "").await.1, "[]");
 }
 
 #[tokio::test]

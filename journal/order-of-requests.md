@@ -1,0 +1,30 @@
+# The order of operators' requests
+
+A command is sent to a second box after 200 ms of silence. The first box may be paused or cut off, and act on its copy later.
+A tester had `table retention` undone so, after its correction was confirmed. The rule wanted: once a client has its answer or has given up,
+no copy of its request takes effect after a later request.
+
+| Option | Why not |
+|---|---|
+| No hedging for changes | A client that gives up, or moves on after a silence, still leaves a copy behind |
+| One key for all copies, which the log remembers | It stops a second copy, but not the only one of a client that gave up or was refused |
+| A deadline in the request | It rests on clocks, and the correction can come before it |
+| The client reads a position, and today's subjects judge it | They are single deeds, and only count when something changed. A stale `load --from --to` passes a withdrawal |
+| Any request overtakes any other | A slow `schedule set` would starve beside a script that sends others |
+
+**Chosen.** A box answers the first try with a position of the log, and acts only when it is sent that back. So the client was still waiting at that position,
+and any later request lies after it. The log keeps the position of the last request about each table, schedule, job and setting, even if it changed
+nothing. A request without a position still counts as a later one. A client that is still waiting gets 503, and begins again.
+
+The first try is the request itself with a header, so that a box of 0.8.0 just carries it out, and the client needs no second way.
+The condition is added in `Catalog::propose`, from the task's `Asker`, so that no route can forget it. Under cluster version 3 the client's position
+goes into the older condition, which covers the same deed.
+
+## What it does not order
+
+- Requests about different things, such as a schedule and the table that it reads.
+- Loads among themselves. A load is overtaken by an operator's change, and overtakes nothing, or steady loads would starve the operator.
+- A write-off, which the leader carries out, a merge into a lookup table, and the steps of a restore.
+- A later request that the box answers without the log, such as the removal of a receiver that is not there.
+
+Nothing was measured. A change costs one more round trip to the box, and one more read of the log.
