@@ -51,12 +51,20 @@ impl TableData {
         // An operator only stands in for a receipt. A file that the receipt leaves out is probably half written.
         if self.window_mut(window).vouchers.insert(source.clone(), voucher).is_none_or(|it| it == Voucher::Operator) {
             self.note_news(window, rules, now);
-            for (place, _) in self.files_noted(window..=window, |own, note| own == source && *note == Note::Excused) {
-                self.edit(place, |file, _| {
-                    file.excused_through = None;
-                    file.end_excuses(|_| true);
-                });
-            }
+            self.end_excuses(source, window);
+        }
+    }
+
+    fn end_excuses(&mut self, source: &Source, window: Window) {
+        // Every source's first receipt comes here, and the search takes as long as there are sources.
+        if !self.windows[&window].notes.contains_key(&(source.clone(), Note::Excused)) {
+            return;
+        }
+        for (place, _) in self.files_noted(window..=window, |own, note| own == source && *note == Note::Excused) {
+            self.edit(place, |file, _| {
+                file.excused_through = None;
+                file.end_excuses(|_| true);
+            });
         }
     }
 

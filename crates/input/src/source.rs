@@ -13,6 +13,9 @@ use crate::lost_spool::KnownFolder;
 use crate::table::TableData;
 use crate::{Denial, Folder, Input, Position, Refusal, Rule, Rules, Stream, check_name};
 
+#[cfg(test)]
+mod counted;
+
 const FOLDERS_PER_BOX_MAX: usize = 256;
 const NAMED_SOURCES_MAX: usize = 16_384;
 
@@ -20,7 +23,8 @@ const NAMED_SOURCES_MAX: usize = 16_384;
 pub const NO_BOX: NodeId = NodeId(u16::MAX);
 
 /// One collector.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
+#[derive(Debug, Default, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cfg_attr(not(test), derive(Clone, PartialEq, PartialOrd, Ord))]
 pub struct Source {
     /// `None` for a name that starts with `@`, which is one source on whichever box.
     #[n(0)]

@@ -20,6 +20,7 @@ use xorcast_model::{NodeId, cbor};
 use crate::context::Context;
 use crate::lineage::{Opening, Turn};
 use crate::message::{LeaderInfo, Message, NoAnswer, Request};
+use crate::quorum::Witnesses;
 use crate::raft::{Kind, LogId, Proposal, Replica, Vote};
 use crate::version::Engines;
 use crate::voter::Voter;
@@ -201,22 +202,12 @@ impl Leadership {
             // Half of all boxes may be behind one thin uplink.
             let is_prompt = |node: &NodeId| !context.link.has_been_late(*node, xorcast_net::Lateness::Costly);
             let prompt = || context.boxes_up().into_iter().filter(is_prompt).count();
-            let (grid, counts_segments) =
-                (context.link.grid(), context.cluster_version() >= quorum::SEGMENTS_COUNT_FROM);
-            let suffice = |noted: &BTreeSet<NodeId>| {
-                let spans = || counts_segments && quorum::span_most_segments(noted, &grid, context.config.s);
-                noted.len() > prompt() / 2 && (quorum::exceed_a_quarter(noted, &grid) || spans())
-            };
+            let (grid, heartbeat) = (context.link.grid(), context.pace.heartbeat);
+            let counts_segments = context.cluster_version() >= quorum::SEGMENTS_COUNT_FROM;
+            let witnesses = Witnesses::new(&grid, context.config.s, counts_segments);
             let mut replies =
                 pin!(context.survey_by_segment::<()>(context.pace.stretch(WITNESS_WAIT_MAX), &boxes, &request));
-            let mut noted = BTreeSet::new();
-            while !suffice(&noted) {
-                match tokio::time::timeout(context.pace.heartbeat, replies.next()).await {
-                    Ok(None) => break,
-                    reply => noted.extend(reply.ok().flatten().map(|(node, ())| node)),
-                }
-            }
-            _ = enough.send(suffice(&noted));
+            _ = enough.send(witnesses.come_to_suffice(replies.as_mut().map(|it| it.0), prompt, heartbeat).await);
             replies.count().await;
         };
         // The slower boxes should note it too, after the caller has gone on.
