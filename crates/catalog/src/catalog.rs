@@ -208,5 +208,6 @@ impl Catalog {
 }
 
 fn comes_from_every_box(command: &Command) -> bool {
-    matches!(command, Command::Input(input) if input.is_idempotent() || input.opens_a_spool())
+    let Command::Input(command) = command else { return false };
+    command.is_idempotent() || command.opens_a_spool() || matches!(command, input::Command::NoteSpills { .. })
 }

@@ -12,7 +12,7 @@ use futures::StreamExt;
 use openraft::raft::WriteOption;
 use openraft::raft::linearizable_read::LinearizerOption;
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 use xorcast_model::{NodeId, cbor};
@@ -22,6 +22,7 @@ use crate::lineage::{Opening, Turn};
 use crate::message::{LeaderInfo, Message, NoAnswer, Request};
 use crate::quorum::Witnesses;
 use crate::raft::{Kind, LogId, Proposal, Replica, Vote};
+use crate::room::{self, Room};
 use crate::version::Engines;
 use crate::voter::Voter;
 use crate::{ClusterVersion, Error, Result, StateMachine, Wish, quorum};
@@ -30,10 +31,6 @@ use crate::{ClusterVersion, Error, Result, StateMachine, Wish, quorum};
 const OPENING_ENTRIES: u64 = 4;
 const RETRY: Duration = Duration::from_millis(100);
 const WITNESS_WAIT_MAX: Duration = Duration::from_secs(5);
-/// Shorter commands are too cheap to wait for room.
-const SHORT_COMMAND_BYTES_MAX: usize = 4 << 10;
-/// Of longer commands that are in the log and not yet committed. One that is longer than that goes alone.
-const UNCOMMITTED_BATCHES_MAX: usize = 32;
 /// So many reads in a row get a round of heartbeats of their own. After that, most wait for one that goes anyway.
 const OWN_ROUNDS_MAX: u32 = 16;
 
@@ -46,8 +43,7 @@ pub struct Leadership {
     replica: watch::Receiver<Replica>,
     pub(crate) lost: CancellationToken,
     confirmations: Arc<Confirmations>,
-    /// In bytes. A proposal that is given up while it waits here costs the log nothing.
-    room: Arc<Semaphore>,
+    room: Arc<Room>,
     /// The boxes that a forced recovery waits for.
     pub(crate) awaited: Arc<Mutex<BTreeSet<NodeId>>>,
     /// Marked whenever there is something to announce.
@@ -80,7 +76,7 @@ impl Leadership {
         engines.set(&context.link.grid(), context.link.id(), own);
         Self {
             engines: watch::Sender::new(engines),
-            room: Arc::new(Semaphore::new(room_bytes(&context))),
+            room: Arc::new(Room::new(context.pace)),
             awaited: Arc::default(),
             context,
             voter,
@@ -274,17 +270,16 @@ impl Leadership {
         self.opening().epoch < self.epoch()
     }
 
-    pub(crate) async fn write(&self, proposal: Proposal) -> Result<Bytes, NoAnswer> {
-        self.write_together(vec![proposal]).await?.pop().ok_or(NoAnswer::NotLeader)
+    /// The leader's own short commands are few, and go ahead of those of others.
+    async fn write(&self, proposal: Proposal) -> Result<Bytes, NoAnswer> {
+        let own = vec![proposal];
+        let verdicts = if room::are_short(&own) { self.append(own).await } else { self.admit(own).await };
+        verdicts?.pop().ok_or(NoAnswer::NotLeader)
     }
 
-    /// In one round. The verdicts are in order.
-    pub(crate) async fn write_together(&self, proposals: Vec<Proposal>) -> Result<Vec<Bytes>, NoAnswer> {
-        let bytes: usize = proposals.iter().map(|it| it.command.len()).sum();
-        if bytes <= SHORT_COMMAND_BYTES_MAX {
-            return self.append(proposals).await;
-        }
-        let room = self.room.clone().acquire_many_owned(bytes.min(room_bytes(&self.context)) as u32);
+    /// Writes them in one round, once there is room. The verdicts are in order.
+    pub(crate) async fn admit(&self, proposals: Vec<Proposal>) -> Result<Vec<Bytes>, NoAnswer> {
+        let room = self.room.take(&proposals, self.voters().len());
         let (room, leadership) = (self.lost.run_until_cancelled(room).await.ok_or(NoAnswer::NotLeader)?, self.clone());
         // The entries keep their room even if their proposer leaves.
         let append = tokio::spawn(async move {
@@ -327,10 +322,6 @@ impl Leadership {
         };
         self.lost.run_until_cancelled(confirm).await.ok_or(NoAnswer::NotLeader)
     }
-}
-
-fn room_bytes(context: &Context) -> usize {
-    UNCOMMITTED_BATCHES_MAX * context.pace.batch_bytes
 }
 
 pub(crate) fn proposal_of(context: &Context, command: Bytes) -> Result<Proposal> {

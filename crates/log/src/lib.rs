@@ -44,6 +44,7 @@ mod raft;
 mod reach;
 mod releases;
 mod relief;
+mod room;
 mod service;
 mod spare_witness;
 mod succession;

@@ -116,7 +116,7 @@ async fn propose(parts: &Parts, proposal: Proposal) -> Answer<(Coded<Bytes>, Cod
         return Err(NoAnswer::Malformed);
     }
     let leadership = parts.serving.borrow().clone().ok_or(NoAnswer::NotLeader)?;
-    let verdict = leadership.write(proposal.clone()).await?;
+    let verdict = leadership.admit(vec![proposal.clone()]).await?.pop().ok_or(NoAnswer::NotLeader)?;
     parts.context.application.before_answer(&leadership, &proposal.command, &verdict).await?;
     Ok((Coded(verdict), Coded(leadership.applied())))
 }
@@ -147,7 +147,7 @@ async fn propose_gathered(
 pub async fn write_rounds(parts: &Parts) -> ! {
     let write = |_, proposals| {
         let leadership = parts.serving.borrow().clone().ok_or(NoAnswer::NotLeader);
-        async move { leadership?.write_together(proposals).await }
+        async move { leadership?.admit(proposals).await }
     };
     parts.rounds.run(write).await
 }

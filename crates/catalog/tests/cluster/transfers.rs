@@ -41,6 +41,17 @@ async fn long_proposals_that_were_given_up_do_not_pile_up_in_the_log() {
     cluster.client().propose(create_table("second"), within(60)).await.unwrap();
 }
 
+#[tokio::test(start_paused = true)]
+async fn short_proposals_that_were_given_up_do_not_pile_up_in_the_log() {
+    for (segments, s) in [(1, 2), (5, 12)] {
+        let cluster = Cluster::with_rate(segments, 6, Config::new(s, 1), 2_000_000).founded().await;
+        let leader = &cluster.running[&cluster.leader()];
+        let impatient = |name| tokio::time::timeout_at(within(2), leader.propose(set(name, 3_000), within(2)));
+        join_all((0..1_000).map(impatient)).await;
+        cluster.client().propose(create_table("second"), within(10)).await.unwrap();
+    }
+}
+
 /// The snapshot takes over a minute to send.
 async fn with_a_large_snapshot_on_a_thin_link() -> Cluster {
     let mut cluster = Cluster::up(1, 6, Config { compaction_entries: 2, ..Config::new(1, 1) }).await;
