@@ -5,28 +5,32 @@ mod offer;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
+use std::pin::pin;
 
 use futures::channel::mpsc;
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, maybe_done};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::sync::{SemaphorePermit, watch};
-use xorcast_catalog::input::Word;
+use xorcast_catalog::input::{Spills, Word};
 use xorcast_catalog::{Delivered, Delivery, File, Position, Refusal, Route, Source};
 use xorcast_model::engine::{EngineError, FileNotes, TableInfo, Timed};
 use xorcast_model::writes::too_many_bad_rows;
-use xorcast_model::{Blob, Digest, IntakeRules, Moment, Object, Window};
+use xorcast_model::{Blob, Digest, IntakeRules, Moment, Object, Window, cbor};
 use xorcast_net::Urgency;
 
 use crate::history::{self, Lane};
+use crate::unlisted::{FileKey, PassName, output_of};
 use crate::{Digests, Filled, Ingester, PUTS_AT_ONCE_MAX, Packer, Result, late_rows, plausible_windows};
 
 /// A year's history goes into the log in several entries.
 const PARTS_PER_ENTRY_MAX: usize = 256;
 /// A load is one entry anyway, and lists a file in pieces of this many excerpts.
 const LOADED_SLICES_MAX: usize = 1 << 14;
+/// In memory, with its keepers and its window's count of rows.
+const OBJECT_BYTES: usize = 400;
 
 /// What reading a file gave besides its chunks.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Tally {
     pub rows: BTreeMap<Window, u64>,
     /// They belong to no window.
@@ -93,13 +97,49 @@ impl Tally {
 }
 
 /// One reading of a file.
+#[derive(Clone)]
 pub struct Pass {
     pub tally: Tally,
     pub outcome: std::result::Result<(), EngineError>,
     /// A stream's, to be listed with the rows.
     pub word: Option<Word>,
     wanted: RangeInclusive<Window>,
-    objects: Vec<(Window, Object)>,
+    pub(crate) objects: Vec<(Window, Object)>,
+    /// The log had come this far before they were stored.
+    pub(crate) stored_after: Position,
+    /// As in [`Delivery`].
+    pub(crate) read_at: Option<Position>,
+    /// Of a file that goes under one window, whole.
+    pub(crate) spills: Spills,
+}
+
+impl Pass {
+    pub(crate) fn new(tally: Tally, wanted: RangeInclusive<Window>, stored_after: Position) -> Self {
+        Self {
+            tally,
+            outcome: Ok(()),
+            word: None,
+            wanted,
+            objects: Vec::new(),
+            stored_after,
+            read_at: None,
+            spills: Spills::default(),
+        }
+    }
+
+    /// Itself, if this reader would make the same. The log may tell it to read the file as this very pass did.
+    pub(crate) fn as_read_by(mut self, reader: &Ingester) -> Option<Self> {
+        let (rows, first) = (&self.tally.rows, reader.first_reading().and_then(|it| it.windows));
+        let windows = rows.keys().next().copied().zip(rows.keys().next_back().copied());
+        self.tally.is_repeat = first.is_some();
+        (self.read_at == reader.read_at() || self.read_at.is_none() && first.is_some() && first == windows)
+            .then_some(self)
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        let windows = self.tally.rows.len() * size_of::<(Window, u64)>();
+        self.objects.len() * OBJECT_BYTES + windows + self.tally.strays.iter().map(Blob::len).sum::<usize>()
+    }
 }
 
 /// Call `store` and then `list`, and hold the vault's puts meanwhile.
@@ -120,12 +160,45 @@ pub struct TimedFile<'a> {
 }
 
 impl TimedFile<'_> {
-    /// Reads the file for the first time. `None` if it is history, and must be stored in the other lane. `meanwhile` runs
-    /// once the parsing is over, so that it hides behind the broadcast.
-    pub async fn store<T>(&self, lane: Lane, meanwhile: impl Future<Output = T>) -> Result<Option<(Pass, T)>> {
+    /// Reads the file for the first time. `None` if it is history, and must be stored in the other lane. The `digests`
+    /// of a new file are made once the parsing is over, so that they hide behind the broadcast.
+    pub async fn store<E>(
+        &self,
+        lane: Lane,
+        digests: impl Future<Output = std::result::Result<Digests, E>>,
+    ) -> Result<Option<(Pass, std::result::Result<Digests, E>)>> {
         let wanted = history::first_pass(lane, self.plausible(), self.now_unix_s, self.table.window_s);
-        let (pass, result) = self.store_pass(lane, wanted, meanwhile).await?;
-        Ok(result.map(|result| (pass, result)))
+        let (pass, digests) = self.store_once(lane, None, wanted, self.position, digests).await?;
+        Ok(digests.map(|digests| (pass, digests)))
+    }
+
+    /// `lane` is `None` for a file that goes under one window, whole.
+    pub(crate) fn key(&self, lane: Option<Lane>) -> FileKey {
+        let Self { ingester, table, source, route, pushed_for, name, .. } = self;
+        let reading = (&table.definition, ingester.definition_for(table));
+        let is_history = lane.map(|it| it == Lane::History);
+        Digest::of(&cbor::encode(&(reading, source, route, pushed_for, name, is_history)))
+    }
+
+    /// Makes a pass, unless an earlier try has made it.
+    async fn store_once<E>(
+        &self,
+        lane: Lane,
+        through: Option<Window>,
+        wanted: RangeInclusive<Window>,
+        position: Position,
+        digests: impl Future<Output = std::result::Result<Digests, E>>,
+    ) -> Result<(Pass, Option<std::result::Result<Digests, E>>)> {
+        let (name, unlisted) = (PassName { file: self.key(Some(lane)), through }, &self.ingester.turns.unlisted);
+        let (_turn, mut digests) = (unlisted.turn(name.file).await, pin!(maybe_done(digests)));
+        if let Some(pass) = self.ingester.stored_before(name, position, digests.as_mut()).await {
+            (self.check_is_unchanged)()?;
+            return Ok((pass, Some(output_of(digests).await)));
+        }
+        let (pass, digests) = self.store_pass(lane, wanted, output_of(digests)).await?;
+        let pass = Pass { stored_after: position, read_at: self.ingester.read_at(), ..pass };
+        digests.iter().flatten().for_each(|&digests| unlisted.keep(name, digests, &pass));
+        Ok((pass, digests))
     }
 
     /// Stores the file in whichever lane takes it, and fails if it cannot be read. Also gives its turn in that lane.
@@ -177,16 +250,19 @@ impl TimedFile<'_> {
         mut kept: Option<&mut Vec<Delivery>>,
     ) -> Result<Delivered> {
         let (node, segment) = (self.ingester.link.id(), self.ingester.segment()?);
-        let (Digests { sha256, blake3, .. }, Pass { mut wanted, tally, mut objects, word, .. }) = (digests, first);
+        let Pass { mut wanted, tally, mut objects, word, mut stored_after, .. } = first;
+        let Digests { sha256, blake3, .. } = digests;
         let (flaw, set_aside_rows) = (tally.flaw(&self.name), tally.set_aside_rows());
         let (mut unlisted, mut files) = (tally.rows, BTreeMap::new());
-        let (mut stored_after, mut listed_from, mut all) = (self.position, None, Delivered::default());
+        let (mut listed_from, mut all) = (None, Delivered::default());
         loop {
             if files.is_empty() {
                 if !unlisted.is_empty() && unlisted.range(wanted.clone()).next().is_none() {
-                    (wanted, stored_after) = (history::next_pass(&unlisted), self.later_position().await?);
-                    let (pass, _) = self.store_pass(Lane::History, wanted.clone(), async {}).await?;
-                    objects = pass.outcome.map(|()| pass.objects)?;
+                    wanted = history::next_pass(&unlisted);
+                    let (position, digests) = (self.later_position().await?, async { Result::Ok(digests) });
+                    let (pass, _) =
+                        self.store_once(Lane::History, Some(*wanted.end()), wanted.clone(), position, digests).await?;
+                    (objects, stored_after) = pass.outcome.map(|()| (pass.objects, pass.stored_after))?;
                 }
                 let file = |rows| File {
                     node,
@@ -300,7 +376,7 @@ impl TimedFile<'_> {
     ) -> Pass {
         let (engine, definition) = (self.ingester.engine.clone(), self.ingester.definition_for(self.table));
         let (scratch, path, name) = (self.ingester.scratch.for_job(), self.path.clone(), self.name.clone());
-        let (plausible, rules) = (self.plausible(), self.table.intake);
+        let (plausible, rules, position) = (self.plausible(), self.table.intake, self.position);
         let is_repeat = self.ingester.first_reading().is_some_and(|first| first.windows.is_some());
         let first_live = Moment::new(self.now_unix_s * 1000, self.table.window_s).closed;
         let mut gauge = history::Gauge::new(first_live);
@@ -343,7 +419,7 @@ impl TimedFile<'_> {
             let mut packers = Vec::from_iter(packers.into_values());
             let mut entries = packers.rchunks_mut(PARTS_PER_ENTRY_MAX);
             let outcome = outcome.and_then(|()| entries.try_for_each(|packers| late_rows::flush(packers, first_live)));
-            Pass { wanted, tally, outcome, word: None, objects: Vec::new() }
+            Pass { outcome, ..Pass::new(tally, wanted, position) }
         };
         self.ingester.cpu.heavy(read).await
     }

@@ -15,15 +15,18 @@ mod older;
 mod packer;
 mod receipt;
 mod store;
+mod unlisted;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
+use tokio::time::Instant;
 use xorcast_catalog::{Applied, Catalog, Command, Position, Refusal, Rule, Table};
 use xorcast_live::Live;
 use xorcast_model::engine::{Engine, TableInfo};
-use xorcast_model::{Cpu, Design, Digest, Scratch, Window, wire};
+use xorcast_model::{Cpu, Design, Digest, ObjectId, Scratch, Window, wire};
 use xorcast_net::Link;
 use xorcast_vault::Vault;
 
@@ -34,7 +37,7 @@ pub use listing::Digests;
 pub use notes::unread_columns_advice;
 pub use packer::{Filled, Packer};
 pub use receipt::{RECEIPT_BYTES_MAX, Receipt, ReceiptDate, check_start, plausible_windows};
-pub use store::{Delivery, PUTS_AT_ONCE_MAX};
+pub use store::{Delivery, PUTS_AT_ONCE_MAX, StoredFile};
 
 /// Enough for one file's broadcast and log entry to hide behind the parsing of the next.
 pub const FILES_AT_ONCE_MAX: usize = 4;
@@ -62,6 +65,7 @@ pub struct Turns {
     history: Semaphore,
     parsing: Arc<Mutex<()>>,
     old_packed_files: older::OldPackedByTable,
+    unlisted: unlisted::Unlisted,
 }
 
 impl Default for Turns {
@@ -71,6 +75,7 @@ impl Default for Turns {
             history: Semaphore::new(1),
             parsing: Arc::default(),
             old_packed_files: Default::default(),
+            unlisted: Default::default(),
         }
     }
 }
@@ -142,8 +147,15 @@ impl Ingester {
         Ok(self.cpu.brief(move || engine.parse_table(&statement)).await?)
     }
 
-    async fn propose(&self, command: Command) -> Result<Applied> {
-        Ok(self.catalog.propose(command, self.catalog.deadline()).await?)
+    /// `objects` are those of the files that the command is about.
+    async fn propose(&self, command: Command, objects: &BTreeSet<ObjectId>) -> Result<Applied> {
+        let (now, unlisted) = (Instant::now(), &self.turns.unlisted);
+        let deadline = now + (self.catalog.deadline() - now) * unlisted.patience(objects);
+        let verdict = self.catalog.propose(command, deadline).await;
+        if matches!(verdict, Err(xorcast_catalog::Error::Refused(_))) {
+            unlisted.forget(objects);
+        }
+        Ok(verdict?)
     }
 }
 

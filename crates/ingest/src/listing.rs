@@ -1,5 +1,6 @@
 //! The last step of every ingest: the log lists a file, and only what is really stored stands for it.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read};
 
 use xorcast_catalog::input::Command;
@@ -49,13 +50,19 @@ impl Ingester {
         if !self.catalog.rules().has(Rule::KnownResends) {
             deliveries.iter_mut().for_each(|it| (it.row_digest, it.former_contents) = (None, None));
         }
-        self.propose(Command::Intake { table: table.to_owned(), intake }.into()).await
+        let command = Command::Intake { table: table.to_owned(), intake };
+        let objects = command.object_ids().collect();
+        self.propose(command.into(), &objects).await
     }
 
     /// If the log is lost meanwhile or afterwards, live results still count the file.
     pub async fn list(&self, table: &TableInfo, mut delivery: Delivery) -> Result<Delivered> {
         let _offer = self.live.offer(table, &delivery);
+        let objects = Vec::from_iter(delivery.parts.iter().flat_map(|(_, file)| &file.objects).map(|it| it.id));
         let delivered = self.list_once(&table.name, &mut delivery).await.map_err(|error| self.explain(error))?;
+        if delivery.is_complete {
+            self.forget_stored(objects);
+        }
         self.live.note_listed(table, &delivery);
         Ok(delivered)
     }
@@ -102,7 +109,7 @@ impl Ingester {
         self.vault.secure_input(files.iter_mut().flat_map(|file| &mut file.objects).collect()).await?;
         let set_aside_rows = (bad_rows > 0 && self.catalog.rules().has(Rule::SetAsideCounts)).then_some(bad_rows);
         let load = Command::LoadLookup { table: table.to_owned(), files: files.to_vec(), seen, by, set_aside_rows };
-        let applied = self.propose(xorcast_catalog::Command::from(load).as_of(seen)).await?;
+        let applied = self.propose(xorcast_catalog::Command::from(load).as_of(seen), &BTreeSet::new()).await?;
         self.check_is_stored(files.iter().collect()).await?;
         Ok(applied == Applied::Changed)
     }

@@ -3,12 +3,15 @@
 use std::io::ErrorKind::{IsADirectory, NotFound, PermissionDenied};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::mpsc;
+use futures::future::maybe_done;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
+use xorcast_catalog::Position;
 use xorcast_catalog::input::{Command, File, Spills};
 use xorcast_model::engine::{FileRead, TableInfo};
 use xorcast_model::{Blob, Digest, Object, SegmentId, Window};
@@ -16,7 +19,8 @@ use xorcast_net::Urgency;
 use xorcast_vault::{Freshness, VaultError};
 
 use crate::history::urgency;
-use crate::{Digests, Error, Filled, Ingester, Packer, Result, topic};
+use crate::unlisted::{PassName, output_of};
+use crate::{Digests, Error, Filled, Ingester, Packer, Pass, Result, Tally, TimedFile, topic};
 
 pub const PUTS_AT_ONCE_MAX: usize = 4;
 const PUT_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -46,6 +50,42 @@ impl Delivery {
     }
 }
 
+/// A whole file, under one window. It counts only once it is listed.
+pub struct StoredFile {
+    pub file: File,
+    pub digests: Digests,
+    /// They were left out.
+    pub bad_rows: u64,
+    /// The log had come this far before its objects were stored.
+    pub stored_after: Position,
+}
+
+impl TimedFile<'_> {
+    /// Stores all of it under one window, unless an earlier try has. The log then knows to which others its rows belong.
+    pub async fn store_whole(&self, window: Window, delivery: &Delivery) -> Result<StoredFile> {
+        let (Self { ingester, table, position, .. }, name) = (self, PassName { file: self.key(None), through: None });
+        let turn = ingester.turns.unlisted.turn(name.file).await;
+        let mut digests = pin!(maybe_done(ingester.digests_of(delivery)));
+        let (mut pass, digests) = match ingester.stored_before(name, *position, digests.as_mut()).await {
+            Some(pass) => (pass, output_of(digests).await?),
+            None => {
+                let (mut pass, digests) = ingester.store_all(table, window, delivery, output_of(digests)).await?;
+                (pass.stored_after, pass.read_at) = (*position, ingester.read_at());
+                (self.check_is_unchanged)()?;
+                ingester.turns.unlisted.keep(name, digests, &pass);
+                (pass, digests)
+            }
+        };
+        drop(turn);
+        if !pass.spills.is_empty() {
+            let note =
+                Command::NoteSpills { table: table.name.clone(), window, spills: std::mem::take(&mut pass.spills) };
+            ingester.propose(note.into(), &pass.objects.iter().map(|it| it.1.id).collect()).await?;
+        }
+        ingester.file_of(delivery, pass, digests)
+    }
+}
+
 impl Ingester {
     pub async fn digests_of(&self, delivery: &Delivery) -> Result<Digests> {
         let Delivery { name, path, content } = delivery.clone();
@@ -59,8 +99,19 @@ impl Ingester {
         })
     }
 
-    /// Stores a whole file under one window. It counts only once it is listed. Also gives the bad rows that were left out.
-    pub async fn store(&self, table: &TableInfo, window: Window, delivery: Delivery) -> Result<(File, Digests, u64)> {
+    /// The window only picks the cell.
+    pub async fn store_lookup(&self, table: &TableInfo, window: Window, delivery: Delivery) -> Result<StoredFile> {
+        let (pass, digests) = self.store_all(table, window, &delivery, self.digests_of(&delivery)).await?;
+        self.file_of(&delivery, pass, digests)
+    }
+
+    async fn store_all(
+        &self,
+        table: &TableInfo,
+        window: Window,
+        delivery: &Delivery,
+        digests: impl Future<Output = Result<Digests>>,
+    ) -> Result<(Pass, Digests)> {
         let (sender, filled) = self.turn_to_parse().await;
         let mut packer = Packer::new(self.scratch.for_job(), window, sender);
         let (engine, definition, Delivery { name, path, .. }) =
@@ -81,16 +132,26 @@ impl Ingester {
         let puts = filled.map(|filled| urgency.scope(self.put(table, filled, is_urgent)));
         let objects = puts.buffered(PUTS_AT_ONCE_MAX).try_concat();
         // The hashing comes after the parsing, so that it hides behind the broadcast.
-        let read = async { Ok((parse.await?, self.digests_of(&delivery).await?)) };
+        let read = async { Ok((parse.await?, digests.await?)) };
         let (((FileRead { rows, bad_rows, unpacked, row_digest }, spills), digests), objects) =
             futures::try_join!(read, objects)?;
-        let digests = Digests { unpacked, row_digest, ..digests };
-        if !table.is_lookup && !spills.is_empty() {
-            self.propose(Command::NoteSpills { table: table.name.clone(), window, spills }.into()).await?;
-        }
-        let (node, segment) = (self.link.id(), self.segment()?);
-        let objects = objects.into_iter().map(|(_, object)| object).collect();
-        Ok((File { node, segment, name: delivery.name, content: digests.blake3, rows, objects }, digests, bad_rows))
+        let mut tally = Tally::default();
+        (tally.rows, tally.bad_rows, tally.unpacked, tally.row_digest) =
+            ([(window, rows)].into(), bad_rows, unpacked, row_digest);
+        let mut pass = Pass::new(tally, window..=window, 0);
+        (pass.objects, pass.spills) = (objects, spills);
+        Ok((pass, digests))
+    }
+
+    fn file_of(&self, delivery: &Delivery, pass: Pass, digests: Digests) -> Result<StoredFile> {
+        let (Pass { tally, objects, stored_after, .. }, node, segment) = (pass, self.link.id(), self.segment()?);
+        let (name, objects) = (delivery.name.clone(), objects.into_iter().map(|(_, object)| object).collect());
+        Ok(StoredFile {
+            file: File { node, segment, name, content: digests.blake3, rows: tally.good_rows(), objects },
+            digests: Digests { unpacked: tally.unpacked, row_digest: tally.row_digest, ..digests },
+            bad_rows: tally.bad_rows,
+            stored_after,
+        })
     }
 
     pub fn segment(&self) -> Result<SegmentId> {

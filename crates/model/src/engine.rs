@@ -71,7 +71,7 @@ pub type Slots = u32;
 
 pub const OUT_OF_MEMORY: &str = "out of memory";
 
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum EngineError {
     /// The SQL or the file is at fault, and was refused before anything ran.
     #[error("{0}")]

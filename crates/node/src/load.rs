@@ -223,17 +223,14 @@ impl Node {
             replaced if replaced.is_empty() => load,
             replaced => Intake::Replacement { load: Box::new(load), replaced },
         };
-        let applied =
-            match self.ingester().take_in(&table, load).await.map_err(|it| Error::from(it.without_rereading())) {
-                Err(error) if error.kind == ErrorKind::Unavailable => {
-                    return Err(LoadError::unknown("may have counted", error));
-                }
-                Err(error) => {
-                    _ = ask_all(false, Some(true)).await;
-                    return Err(error.into());
-                }
-                Ok(applied) => applied,
-            };
+        let verdict = self.ingester().take_in(&table, load).await;
+        if verdict.as_ref().is_err_and(|it| !matches!(it, xorcast_ingest::Error::Unavailable(_))) {
+            _ = ask_all(false, Some(true)).await;
+        }
+        let applied = verdict.map_err(|error| match Error::from(error.without_rereading()) {
+            error if error.kind == ErrorKind::Unavailable => LoadError::unknown("may have counted", error),
+            error => error.into(),
+        })?;
         ask_all(true, None).await.map_err(|error| LoadError::unknown("counts, but may not be safe yet", error))?;
         Ok(matches!(applied, Applied::Delivered(delivered) if delivered.is_new))
     }
@@ -282,7 +279,8 @@ impl Node {
         for key in BTreeSet::from_iter(keys) {
             let first = (key.clone(), who.clone().unwrap_or_default());
             if is_refused == Some(true) {
-                self.stage.0.lock().remove(&first);
+                let entries = self.stage.0.lock().remove(&first).into_iter().flat_map(|it| it.entries);
+                ingester.forget_stored(entries.flat_map(|it| it.parts).flat_map(|it| it.1.objects).map(|it| it.id));
                 continue;
             }
             let is_meant = |(own, holder): &(String, String)| *own == key && who.as_ref().is_none_or(|it| it == holder);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use xorcast_catalog::{Delivered, File, FirstReading, NAME_BYTES_MAX, Position, Refusal, Route, Rule, Source, input};
-use xorcast_ingest::{Delivery, Digests, FILES_AT_ONCE_MAX, Ingester, Lane, TimedFile, check_start};
+use xorcast_ingest::{Delivery, Digests, FILES_AT_ONCE_MAX, Ingester, Lane, StoredFile, TimedFile, check_start};
 use xorcast_model::Window;
 use xorcast_model::engine::{FileNotes, TableInfo};
 use xorcast_vault::Protection;
@@ -232,8 +232,8 @@ impl Node {
         notes: &FileNotes,
     ) -> xorcast_ingest::Result<Listed> {
         let (ingester, node) = (file.ingester, self.link.id());
-        let store = || ingester.store(file.table, window, delivery.clone());
-        let (stored, digests, set_aside_rows) = match listed {
+        let store = || file.store_whole(window, delivery);
+        let StoredFile { file: stored, digests, bad_rows: set_aside_rows, stored_after } = match listed {
             None => store().await?,
             Some(listed) => match ingester.digests_of(delivery).await? {
                 digests if digests.blake3 != listed.content => {
@@ -242,7 +242,9 @@ impl Node {
                 _ if notes.has_optional_column || listed.node != node || file.table.intake.bad_rows_ppm > 0 => {
                     store().await?
                 }
-                digests if self.vault.is_confirmed(&listed.objects, Protection::Shards).await => (listed, digests, 0),
+                digests if self.vault.is_confirmed(&listed.objects, Protection::Shards).await => {
+                    StoredFile { file: listed, digests, bad_rows: 0, stored_after: file.position }
+                }
                 _ => store().await?,
             },
         };
@@ -265,7 +267,7 @@ impl Node {
             set_aside_rows,
             has_optional_column: notes.has_optional_column,
             read_at: ingester.read_at(),
-            stored_after: file.position,
+            stored_after,
             replaces: BTreeSet::new(),
             word: None,
         };
@@ -290,7 +292,7 @@ impl Node {
             let _turn = ingest.admit(Lane::Live).await;
             let check_is_unchanged = pushed.delivery.watch();
             let notes = pushed.examine(&ingest, table, None).await?;
-            let (file, _, bad_rows) = ingest.store(table, LOOKUP_WINDOW, pushed.delivery).await?;
+            let StoredFile { file, bad_rows, .. } = ingest.store_lookup(table, LOOKUP_WINDOW, pushed.delivery).await?;
             check_is_unchanged()?;
             Result::Ok((file, (notes, bad_rows)))
         };
@@ -343,7 +345,7 @@ impl Node {
             let then = TableInfo { definition: definition.ok_or_else(table_has_changed)?, ..table.clone() };
             for (delivery, File { name, .. }) in sent.into_iter().zip(loaded.files) {
                 let delivery = Delivery { name, ..delivery };
-                reread.push(self.ingester().store(&then, LOOKUP_WINDOW, delivery).await?.0);
+                reread.push(self.ingester().store_lookup(&then, LOOKUP_WINDOW, delivery).await?.file);
             }
             &mut reread
         };

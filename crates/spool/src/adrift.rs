@@ -145,7 +145,11 @@ async fn offer(ingester: &Ingester, table: &TableInfo, entry: Entry) -> Result<(
     // The feed will refuse it.
     let Ok(digests) = digests else { return Ok((identity(&taker.entry), None)) };
     let (check, label) = (|| taker.check_unchanged(), Label::new(&taker.name(), digests.sha256).to_string());
-    match taker.timed_file(&check).offer(&label, digests).await {
+    // A segment that is only set apart still lists its files, and may be so because its air is full. But an offer must not
+    // wait for shards that go across its uplink.
+    let is_fed = !ingester.live.is_adrift() && !ingester.vault.lacks_boxes() && !table.intake.survives_segment;
+    let file = taker.timed_file(&check);
+    match if is_fed { file.offer_ahead_of_listing(&label, digests).await } else { file.offer(&label, digests).await } {
         Err(xorcast_ingest::Error::Invalid(_)) => Ok((identity(&taker.entry), None)),
         offer => Ok((identity(&taker.entry), offer?)),
     }

@@ -164,6 +164,22 @@ impl Vault {
         confirmed_margin >= 0 && least_margin(&|pack| words.get(&pack) == Some(&false)) >= s
     }
 
+    /// Whether input that was put a while ago is short of the margin that `put` gave it, by keepers that are down or say that
+    /// they lack it. One that is only late does not count, so this is no confirmation.
+    pub async fn has_lost_margin(&self, objects: Vec<&Object>) -> bool {
+        let (objects, wanted) = (wholes(objects), self.boxes_needed(Protection::Shards) as i32 - 1);
+        let is_short = |is_lost: &dyn Fn(ObjectId, NodeId) -> bool| {
+            objects.iter().any(|object| margin(object, |node| is_lost(object.id, node)) < wanted)
+        };
+        let (mut answers, mut words) = (self.words(&objects, Look::Memory, AUDIT_WAIT), BTreeMap::new());
+        while is_short(&|id, node| words.get(&(id, node)) != Some(&true))
+            && let Some(answer) = answers.next().await
+        {
+            words.extend(answer);
+        }
+        is_short(&|id, node| words.get(&(id, node)).map_or(!self.0.link.is_up(node), |has| !has))
+    }
+
     /// Makes up for the packs that a slow file's first objects have lost, so that the log lists none that is short.
     pub async fn secure_input(&self, mut objects: Vec<&mut Object>) -> Result<(), VaultError> {
         objects.retain(|object| self.0.holds.age(object.id).is_some_and(|age| age >= SLOW_FILE_TIME));

@@ -1,5 +1,7 @@
 //! When a window becomes final.
 
+use futures::FutureExt;
+
 use super::*;
 
 #[test]
@@ -96,5 +98,26 @@ fn a_box_that_restarts_on_an_island_does_not_take_a_few_meters_for_the_whole_sou
         assert!(!story.first_window().await.1);
         write_all(10..901).await;
         assert_eq!(story.first_window().await, (15 * 900, true));
+    });
+}
+
+#[test]
+fn rows_whose_listing_is_answered_late_are_stored_once() {
+    play(async |story| {
+        let (grid, until) = (story.0.network.grid(), tokio::time::Instant::now() + Duration::from_secs(25));
+        for node in grid.nodes() {
+            story.0.network.intercept(node, |_, handler| {
+                std::sync::Arc::new(move |from, request| {
+                    let is_listing = from == HOLDER && request.windows(5).any(|it| it == b".rows");
+                    let delay = until.saturating_duration_since(tokio::time::Instant::now()) * u32::from(is_listing);
+                    handler(from, request).then(move |reply| sleep(delay).map(|()| reply)).boxed()
+                })
+            });
+        }
+        assert!(story.try_write(HOLDER, Ack::Grid, 0..10).await.is_err(), "the listing is late");
+        wait(60).await;
+        let packs = grid.nodes().flat_map(|node| story.node(node).vault.packs());
+        assert_eq!(BTreeSet::from_iter(packs.map(|it| it.id)).len(), 1);
+        assert_eq!(story.first_window().await, (20, false));
     });
 }
