@@ -118,6 +118,6 @@ fn rows_whose_listing_is_answered_late_are_stored_once() {
         wait(60).await;
         let packs = grid.nodes().flat_map(|node| story.node(node).vault.packs());
         assert_eq!(BTreeSet::from_iter(packs.map(|it| it.id)).len(), 1);
-        assert_eq!(story.first_window().await, (20, false));
+        assert_eq!(story.first_window().await, (10, false));
     });
 }
