@@ -138,7 +138,8 @@ impl Catalog {
             let unsealed: Result<(), String> = self.ask_leader(&Request::Unseal(ids.to_vec()), deadline).await?;
             unsealed.map_err(Error::Unavailable)?;
         };
-        self.secure(entry, command.is_input(), deadline).await?;
+        // A longer wait is for the leader's queue. Where no box can witness, it would only hold up the next command.
+        self.secure(entry, command.is_input(), deadline.min(self.deadline())).await?;
         Ok(applied)
     }
 
