@@ -128,7 +128,7 @@ impl Pass {
     }
 
     /// Itself, if this reader would make the same. The log may tell it to read the file as this very pass did.
-    pub(crate) fn as_read_by(mut self, reader: &Ingester) -> Option<Self> {
+    pub(crate) fn if_read_alike_by(mut self, reader: &Ingester) -> Option<Self> {
         let (rows, first) = (&self.tally.rows, reader.first_reading().and_then(|it| it.windows));
         let windows = rows.keys().next().copied().zip(rows.keys().next_back().copied());
         self.tally.is_repeat = first.is_some();

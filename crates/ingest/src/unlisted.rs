@@ -122,7 +122,7 @@ impl Ingester {
         }
         digests.as_mut().await;
         let content = digests.output_mut()?.as_ref().ok()?.blake3;
-        let pass = self.turns.unlisted.repeat(name, content)?.as_read_by(self)?;
+        let pass = self.turns.unlisted.repeat(name, content)?.if_read_alike_by(self)?;
         let is_of_use = !was_recovered_between(pass.stored_after, position)
             && !self.vault.has_lost_margin(Vec::from_iter(pass.objects.iter().map(|it| &it.1))).await;
         is_of_use.then_some(pass)
