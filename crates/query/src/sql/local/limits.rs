@@ -16,13 +16,12 @@ pub struct Limits {
 
 impl Limits {
     /// Notes `time op bound`.
-    pub fn note(&mut self, (scan, shift_us): (usize, i64), op: Operator, bound: Value) {
-        let (other, latest_us) = match (bound.kind, bound.of_scan) {
+    pub fn note_end(&mut self, (scan, shift_us): (usize, i64), op: Operator, bound: Value) {
+        let (other, latest_us) = match (bound.kind, bound.of_scan()) {
             (Kind::Edge(edge), _) => (None, edge.latest_us),
             (_, Some((other, offset_us))) => (Some(other), offset_us),
             _ => return,
         };
-        self.note_start((scan, shift_us), op, bound);
         if matches!(op, Operator::Eq | Operator::Lt | Operator::LtEq) {
             let latest_us = latest_us.saturating_sub(shift_us).saturating_sub((op == Operator::Lt).into());
             self.ends.push((scan, other, latest_us));

@@ -3,6 +3,7 @@
 //! A row's time may be output, be aggregated as it is, be rounded to a bucket that divides the window, and be tested
 //! against a bound inside the window. Rows may meet only if they agree in such a time or bucket.
 
+mod conditions;
 mod edge;
 mod limits;
 mod value;

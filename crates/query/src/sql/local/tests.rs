@@ -164,11 +164,69 @@ fn later_rows_need_a_lookahead_unless_every_table_has_an_end() {
         ("SELECT temp FROM weather WHERE ts BETWEEN $S AND $E", true),
         ("SELECT temp FROM weather WHERE ts >= $E", true),
         ("SELECT temp FROM weather JOIN generate_series(1, 16) ON ts = $S + value * INTERVAL '1 minute'", true),
-        ("SELECT temp FROM weather WHERE ts > now() - INTERVAL '1 hour'", false),
+        ("SELECT temp FROM weather WHERE ts > now() - INTERVAL '1 hour'", true),
         ("SELECT avg(temp) FILTER (WHERE ts < $E + INTERVAL '1 hour') FROM weather", true),
         ("SELECT 1 FROM r a JOIN r b ON b.ts = a.ts - INTERVAL '1 hour'", false),
     ] {
         assert_eq!(unproved(sql).expect(sql).reason_ahead.is_some(), is_ahead, "{sql}");
+    }
+}
+
+#[test]
+fn a_test_against_the_window_needs_a_lookahead_unless_it_is_proved_to_pick_earlier_rows() {
+    let ahead = [
+        "ts = $E",
+        "ts <= $E",
+        "ts IN ($S, $E)",
+        "ts = $S OR ts = $E",
+        "NOT ts < $E",
+        "ts NOT BETWEEN $S AND $E - INTERVAL '1 microsecond'",
+        "ts - INTERVAL '30 minutes' >= $S",
+        "ts - INTERVAL '1 minute' < $E",
+        "date_trunc('hour', ts) = date_trunc('hour', $S)",
+        "hour(ts) = hour($S)",
+        "epoch(ts - $S) = 900",
+        "(m, ts) = (1, $E)",
+        "list_contains([$S, $E], ts)",
+        "ts IN (SELECT $E)",
+        "CASE ts WHEN $E THEN true END",
+        "CASE WHEN ts < $E THEN 'past' ELSE 'later' END = 'later'",
+    ];
+    let behind = [
+        "ts = $S",
+        "ts < $E",
+        "ts >= $S AND ts < $E",
+        "NOT ts < $S",
+        "ts IN ($S, $S - INTERVAL '1 day') OR ts >= $E - INTERVAL '1 minute'",
+        "ts + INTERVAL '1 hour' = $E",
+        "date_trunc('minute', ts) < $E",
+        "date_trunc('hour', ts) = date_trunc('hour', $S) - INTERVAL '1 day'",
+        "CASE WHEN ts < $E THEN kw END > 5",
+        "hour(ts) = 5",
+    ];
+    for shape in ["SELECT lag(kw) OVER (ORDER BY ts) FROM r WHERE @", "SELECT max(kw) FILTER (WHERE @) FROM r"] {
+        let is_ahead = |test: &&&str| unproved(&shape.replace('@', test)).expect(test).reason_ahead.is_some();
+        assert_eq!(Vec::from_iter(ahead.iter().filter(|it| !is_ahead(it))), [&""; 0], "{shape}");
+        assert_eq!(Vec::from_iter(behind.iter().filter(is_ahead)), [&""; 0], "{shape}");
+    }
+    for sql in [
+        "SELECT kw FROM r JOIN (SELECT $E AS ts) USING (ts)",
+        "SELECT kw FROM (SELECT $E AS close) ASOF JOIN r MATCH_CONDITION (close >= ts)",
+    ] {
+        assert!(unproved(sql).expect(sql).reason_ahead.is_some(), "{sql}");
+    }
+}
+
+#[test]
+fn a_start_counts_for_the_tables_that_its_time_is_of() {
+    let feeders = [("SELECT m, date_trunc('minute', ts) AS minute FROM r", false)];
+    for rows in [
+        "SELECT minute FROM r JOIN results.load USING (m) WHERE ts >= $S",
+        "SELECT date_trunc('minute', w.ts) AS minute FROM r, weather w WHERE r.ts >= $S",
+        "SELECT ts AS minute FROM r WHERE ts >= $S UNION ALL SELECT ts FROM weather",
+    ] {
+        let sql = format!("SELECT count(*) FROM ({rows}) WHERE minute >= $S - INTERVAL '2 hours'");
+        assert_eq!(unproved_after(&feeders, &sql, 900).expect(rows).least_lookback_s, 7200, "{rows}");
     }
 }
 

@@ -28,13 +28,41 @@ pub enum Kind {
 #[derive(Clone, Copy, PartialEq)]
 pub struct Value {
     pub kind: Kind,
-    /// It is just the time of this scan, plus so many microseconds.
-    pub of_scan: Option<(usize, i64)>,
+    pub drawn: Option<Drawn>,
+    /// It may be a row's distance from the window, so any test of it may pick later rows.
+    pub is_relative: bool,
+}
+
+/// A row's own time, moved and rounded down.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Drawn {
+    /// A bit for each scan that the row may be of.
+    scans: u128,
+    pub shift_us: i64,
+    /// The most that rounding has taken off.
+    slack_us: i64,
+    /// It is the time column of one scan, and only moved.
+    is_exact: bool,
+}
+
+impl Drawn {
+    pub fn of(scan: usize, is_exact: bool) -> Option<Self> {
+        Some(Self { scans: 1_u128.checked_shl(scan as u32)?, shift_us: 0, slack_us: 0, is_exact })
+    }
+
+    pub fn is_of(self, scan: usize) -> bool {
+        self.scans.checked_shr(scan as u32).is_some_and(|it| it & 1 == 1)
+    }
+
+    fn either(self, other: Self) -> Option<Self> {
+        let (scans, slack_us) = (self.scans | other.scans, self.slack_us.max(other.slack_us));
+        (self.shift_us == other.shift_us).then_some(Self { scans, slack_us, is_exact: false, ..self })
+    }
 }
 
 impl From<Kind> for Value {
     fn from(kind: Kind) -> Self {
-        Self { kind, of_scan: None }
+        Self { kind, drawn: None, is_relative: false }
     }
 }
 
@@ -45,6 +73,29 @@ impl Value {
 
     pub fn has_time(self) -> bool {
         matches!(self.kind, Kind::OwnTime | Kind::OtherTime | Kind::MadeOfTime)
+    }
+
+    fn moves(self) -> bool {
+        matches!(self.kind, Kind::Edge(_) | Kind::Moving)
+    }
+
+    /// If it is just the time of one scan, plus so many microseconds.
+    pub fn of_scan(self) -> Option<(usize, i64)> {
+        self.drawn.filter(|it| it.is_exact).map(|it| (it.scans.trailing_zeros() as usize, it.shift_us))
+    }
+
+    /// Unless `self op bound` is proved to ask for no row from the window's end on. A start before that asks for none.
+    pub fn may_pick_later_rows(self, op: Operator, bound: Self, window_us: i64) -> bool {
+        let Kind::Edge(edge) = bound.kind else {
+            return self.is_relative || (self.has_time() && bound.kind == Kind::Moving);
+        };
+        let row_is_later_by_us = match (self.kind, self.drawn) {
+            (Kind::OwnTime | Kind::OtherTime, _) => 0,
+            (Kind::MadeOfTime, Some(it)) => it.slack_us.saturating_sub(it.shift_us),
+            (kind, _) => return kind == Kind::MadeOfTime,
+        };
+        let beyond_us = i64::from(op == Operator::Gt) - i64::from(op == Operator::Lt);
+        edge.latest_us.saturating_add(row_is_later_by_us).saturating_add(beyond_us) >= window_us
     }
 
     /// Where it may be NULL, or of a row of another window.
@@ -59,21 +110,22 @@ impl Value {
     }
 
     pub fn either(self, other: Self) -> Self {
-        if self.kind == other.kind { self.kind.into() } else { Self::mixed(&[self, other]) }
+        let (mixed, drawn) = (Self::mixed(&[self, other]), self.drawn.zip(other.drawn).and_then(|(a, b)| a.either(b)));
+        Self { kind: if self.kind == other.kind { self.kind } else { mixed.kind }, drawn, ..mixed }
     }
 
     /// Any function of these.
     pub fn mixed(parts: &[Self]) -> Self {
-        let moves = parts.iter().any(|it| matches!(it.kind, Kind::Edge(_) | Kind::Moving));
-        match (moves, parts.iter().any(|it| it.kind == Kind::Reading)) {
+        let moves = parts.iter().any(|it| it.moves());
+        let kind = match (moves, parts.iter().any(|it| it.kind == Kind::Reading)) {
             _ if parts.iter().any(|it| it.has_time()) => Kind::MadeOfTime,
             // The reading may be a time that its sender wrote as a number.
             (true, true) => Kind::MadeOfTime,
             (true, false) => Kind::Moving,
             (false, true) => Kind::Reading,
             (false, false) => Kind::Fixed,
-        }
-        .into()
+        };
+        Self { kind, drawn: None, is_relative: parts.iter().any(|it| it.is_relative) }
     }
 
     /// Of an aggregate or a window function. The first of `parts` is its first argument.
@@ -88,7 +140,12 @@ impl Value {
 
     /// Of an expression over one row, given those of its parts.
     pub fn of(expr: &Expr, parts: &[Self], window_us: i64) -> Self {
-        Self::understood(expr, parts, window_us).unwrap_or_else(|| Self::mixed(parts))
+        let value = Self::understood(expr, parts, window_us).unwrap_or_else(|| Self::mixed(parts));
+        // Neither a choice nor a sum is a distance.
+        let relates = !matches!(expr, Expr::Case(_) | Expr::BinaryExpr(BinaryExpr { op: Operator::Plus, .. }))
+            && parts.iter().any(|it| it.moves())
+            && parts.iter().any(|it| it.has_time());
+        Self { is_relative: value.is_relative || relates, ..value }
     }
 
     fn understood(expr: &Expr, parts: &[Self], window_us: i64) -> Option<Self> {
@@ -124,16 +181,24 @@ impl Value {
         if let Kind::Edge(edge) = self.kind {
             return Some(Kind::Edge(edge.plus(span)).into());
         }
-        let (scan, shift_us) = self.of_scan.filter(|_| span.months == 0)?;
-        Some(Self { kind: Kind::MadeOfTime, of_scan: Some((scan, Edge::at(shift_us, 1).plus(span).latest_us)) })
+        let drawn = self.drawn.filter(|_| span.months == 0)?;
+        let drawn = Some(Drawn { shift_us: Edge::at(drawn.shift_us, 1).plus(span).latest_us, ..drawn });
+        Some(Self { kind: Kind::MadeOfTime, drawn, ..self })
     }
 
     /// Windows count from 1970, and buckets from some midnight.
     fn rounded(self, step: Step, window_us: i64) -> Option<Self> {
         match (self.kind, step) {
             (Kind::Edge(edge), _) => Some(Kind::Edge(edge.rounded_down(step, window_us)).into()),
-            (Kind::OwnTime, Step::Microseconds(length)) if window_us % length == 0 && DAY_US % length == 0 => {
-                Some(Kind::OwnTime.into())
+            (kind, Step::Microseconds(length)) if self.has_time() => {
+                let stays_own = kind == Kind::OwnTime && window_us % length == 0 && DAY_US % length == 0;
+                let coarser =
+                    |it: Drawn| Drawn { slack_us: it.slack_us.saturating_add(length - 1), is_exact: false, ..it };
+                Some(Self {
+                    kind: if stays_own { kind } else { Kind::MadeOfTime },
+                    drawn: self.drawn.map(coarser),
+                    ..self
+                })
             }
             _ => None,
         }

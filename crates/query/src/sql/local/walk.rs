@@ -14,9 +14,10 @@ use xorcast_model::engine::{Source, Unproved, schedule_behind};
 use xorcast_table::Table;
 
 use super::Outputs;
+use super::conditions;
 use super::edge::{Edge, SECOND_US};
 use super::limits::Limits;
-use super::value::{Kind, Value};
+use super::value::{Drawn, Kind, Value};
 use crate::leaf::{self, Leaf, Origin};
 
 const TESTS: &str = "tests a time against something that may lie outside the window";
@@ -32,9 +33,6 @@ const JOINS_AHEAD: &str = "may meet another table's rows of a later time";
 
 /// Uses of tables that have windows, numbered in the order of the walk.
 type Scans = Range<usize>;
-
-/// `left op right`.
-type Comparison<'e> = (&'e Expr, Operator, &'e Expr);
 
 #[derive(Clone)]
 struct Rows {
@@ -184,6 +182,7 @@ impl<'a> Walk<'a> {
             self.meet(first..self.scans.len());
         }
         self.doubt(own.iter().any(|it| it.has_time()), TESTS);
+        self.note_matches(&own, &own);
         let all = inputs.iter().flat_map(|it| &it.values).map(|it| it.loosened()).collect_vec();
         match plan {
             LogicalPlan::AsOfJoin(_) => self.values(&crate::rewrite::columns(plan.schema())),
@@ -208,9 +207,12 @@ impl<'a> Walk<'a> {
         let (own, output, schema) = (self.scans.len(), self.outputs.get(name), table.schema());
         self.scans.push(table.name());
         let value = |place| match output {
-            _ if table.time_column() == Some(place) => Value { kind: Kind::OwnTime, of_scan: Some((own, 0)) },
+            _ if table.time_column() == Some(place) => Value { drawn: Drawn::of(own, true), ..Kind::OwnTime.into() },
             None if schedule_behind(name).is_some() => Kind::OtherTime.into(),
-            _ => output.and_then(|it| it.get(schema.field(place).name()).copied()).unwrap_or(Kind::Reading).into(),
+            _ => {
+                let kind = output.and_then(|it| it.get(schema.field(place).name()).copied()).unwrap_or(Kind::Reading);
+                Value { drawn: Drawn::of(own, false).filter(|_| kind == Kind::OwnTime), ..kind.into() }
+            }
         };
         leaf::projection(leaf, scan).into_iter().map(value).collect()
     }
@@ -239,7 +241,7 @@ impl<'a> Walk<'a> {
             Expr::WindowFunction(it) => (it.fun.name(), Some(&it.params.partition_by)),
             _ => return self.value(expr),
         };
-        let mut parts = self.parts(expr);
+        let mut parts = self.parts(expr, false);
         match keys {
             Some(keys) if !self.values(keys).iter().any(|it| it.is_own_time()) => {
                 self.doubt(!input.scans.is_empty(), PARTITIONS);
@@ -260,6 +262,7 @@ impl<'a> Walk<'a> {
             value
         };
         let keys = join.on.iter().map(|(a, b)| (on_side(left, a), on_side(right, b))).collect_vec();
+        keys.iter().for_each(|&(a, b)| self.note_test(a, Operator::Eq, b));
         let is_own = |&(a, b): &(Value, Value)| a.is_own_time() && b.is_own_time();
         let mut is_keyed = keys.iter().any(is_own);
         // A test of an outer join keeps no row of its outer side away.
@@ -306,33 +309,23 @@ impl<'a> Walk<'a> {
 
     /// Tests that the rows of some scans must all pass. An end without a start asks for all that came before.
     fn require_all(&mut self, tests: &[&Expr], limited: &Scans) {
-        use Operator::{Eq, Gt, GtEq, Lt, LtEq};
+        use Operator::{Lt, LtEq};
         let (mut started, mut ended) = (Vec::new(), Vec::new());
         for test in tests {
-            let comparisons: Vec<Comparison> = match test {
-                Expr::BinaryExpr(BinaryExpr { left, op: op @ (Eq | Lt | LtEq | Gt | GtEq), right }) => {
-                    vec![(left, *op, right)]
-                }
-                Expr::Between(it) if !it.negated => vec![(&it.expr, GtEq, &it.low), (&it.expr, LtEq, &it.high)],
-                _ => {
-                    let value = self.value(test);
-                    self.doubt(value.has_time(), TESTS);
-                    continue;
-                }
-            };
+            let (value, comparisons) = (self.value_as(test, true), conditions::bounds_in(test));
+            self.doubt(comparisons.is_empty() && value.has_time(), TESTS);
             for (left, op, right) in comparisons {
                 let (a, b) = (self.value(left), self.value(right));
                 let mut is_bound = false;
                 for (expr, time, op, bound) in [(left, a, op, b), (right, b, op.swap().unwrap_or(op), a)] {
-                    if let Some(of_scan) = time.of_scan.filter(|(scan, _)| limited.contains(scan)) {
-                        self.limits.note(of_scan, op, bound);
-                    } else if time.is_own_time() && time.of_scan.is_none() && !limited.is_empty() {
-                        self.limits.note_start((limited.start, 0), op, bound);
+                    for (scan, drawn) in
+                        limited.clone().filter_map(|scan| Some((scan, time.drawn.filter(|it| it.is_of(scan))?)))
+                    {
+                        self.limits.note_start((scan, drawn.shift_us), op, bound);
+                        time.of_scan().into_iter().for_each(|of_scan| self.limits.note_end(of_scan, op, bound));
                     }
-                    self.tests_ahead |= time.has_time() && bound.kind == Kind::Moving && matches!(op, Eq | Lt | LtEq);
                     let (true, Kind::Edge(edge)) = (time.has_time(), bound.kind) else { continue };
-                    let is_ahead = edge.latest_us > self.window_us - i64::from(op != Lt);
-                    self.tests_ahead |= is_ahead;
+                    let is_ahead = time.may_pick_later_rows(op, bound, self.window_us);
                     is_bound = time.is_own_time() && !is_ahead && edge.earliest_us >= i64::from(op == Lt);
                     (if matches!(op, Lt | LtEq) { &mut ended } else { &mut started }).push(expr);
                 }
@@ -346,17 +339,38 @@ impl<'a> Walk<'a> {
         exprs.into_iter().map(|it| self.value(it)).collect()
     }
 
-    fn parts(&mut self, expr: &Expr) -> Vec<Value> {
+    fn note_test(&mut self, a: Value, op: Operator, b: Value) {
+        self.tests_ahead |= a.may_pick_later_rows(op, b, self.window_us)
+            || b.may_pick_later_rows(op.swap().unwrap_or(op), a, self.window_us);
+    }
+
+    /// Any of the first may be compared with any of the second.
+    fn note_matches(&mut self, first: &[Value], second: &[Value]) {
+        first.iter().cartesian_product(second).for_each(|(&a, &b)| self.note_test(a, Operator::Eq, b));
+    }
+
+    fn parts(&mut self, expr: &Expr, is_required: bool) -> Vec<Value> {
         let mut parts = Vec::new();
         _ = expr.apply_children(|part| {
-            parts.push(self.value(part));
+            parts.push(self.value_as(part, conditions::requires(expr, part, is_required)));
             Ok(TreeNodeRecursion::Continue)
         });
         parts
     }
 
     fn value(&mut self, expr: &Expr) -> Value {
-        let mut parts = self.parts(expr);
+        self.value_as(expr, false)
+    }
+
+    /// A test `is_required` if the rows that fail it count for nothing.
+    fn value_as(&mut self, expr: &Expr, is_required: bool) -> Value {
+        let mut parts = self.parts(expr, is_required);
+        let tests = conditions::comparisons_in(expr, is_required);
+        if !tests.is_empty() {
+            tests.into_iter().for_each(|(op, place)| self.note_test(parts[0], op, parts[place]));
+            let is_relative = matches!(expr, Expr::Case(_)) && Value::mixed(&parts[1..]).is_relative;
+            return Value { is_relative, ..Value::mixed(&parts) };
+        }
         match expr {
             Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => self.column(column),
             Expr::Literal(ScalarValue::TimestampMicrosecond(Some(offset_us), None), _) => {
@@ -368,13 +382,15 @@ impl<'a> Walk<'a> {
                 Kind::Reading.into()
             }
             Expr::InSubquery(InSubquery { subquery, .. }) | Expr::SetComparison(SetComparison { subquery, .. }) => {
-                parts.extend(self.subquery(subquery));
-                Value::mixed(&parts)
+                let rows = self.subquery(subquery);
+                self.note_matches(&parts, &rows);
+                parts.extend(rows);
+                Value { is_relative: false, ..Value::mixed(&parts) }
             }
             _ => {
                 let value = Value::of(expr, &parts, self.window_us);
                 let is_ahead = |it: &Value| matches!(it.kind, Kind::Edge(edge) if edge.latest_us > self.window_us);
-                self.tests_ahead |= value.has_time() && parts.iter().any(is_ahead);
+                self.tests_ahead |= value.has_time() && parts.iter().any(is_ahead) || is_required && value.is_relative;
                 value
             }
         }
