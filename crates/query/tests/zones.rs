@@ -4,6 +4,10 @@ use xorcast_query::{Reference, TableFiles, engine, reference};
 
 /// The cells of a one-column result.
 fn answer(table: &str, cells: &[&str], expr: &str) -> Vec<String> {
+    outcome(table, cells, expr).unwrap_or_else(|error| panic!("{expr}: {error}"))
+}
+
+fn outcome(table: &str, cells: &[&str], expr: &str) -> xorcast_model::engine::Result<Vec<String>> {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("t.csv");
     std::fs::write(&path, format!("v\n{}\n", cells.join("\n"))).unwrap();
@@ -21,8 +25,8 @@ fn answer(table: &str, cells: &[&str], expr: &str) -> Vec<String> {
         file.extend(piece);
         Ok(())
     };
-    reference(&run, &|_| (), &mut keep).unwrap_or_else(|error| panic!("{expr}: {error}"));
-    String::from_utf8(file).unwrap().lines().skip(1).map(str::to_owned).collect()
+    reference(&run, &|_| (), &mut keep)?;
+    Ok(String::from_utf8(file).unwrap().lines().skip(1).map(str::to_owned).collect())
 }
 
 #[test]
@@ -170,4 +174,41 @@ fn a_date_beside_an_instant_starts_in_its_zone() {
     ] {
         assert_eq!(answer("(v TIMESTAMP)", &["2026-07-01 00:30"], &expr), [right], "{expr}");
     }
+}
+
+#[test]
+fn a_date_starts_in_an_instants_zone_wherever_the_two_meet() {
+    let wrong = [
+        ("($I, 1) >= ($D, 1)", "True"),
+        ("(1, $M) IN ((1, $D), (2, $D))", "True"),
+        ("[$M] = [$D]", "True"),
+        ("list_contains([$D], $M)", "True"),
+        ("list_contains([$M], $D)", "True"),
+        ("nullif($M, $D) IS NULL", "True"),
+        ("least($I, $D) = $M", "True"),
+        ("coalesce(nullif($I, $I), $D) = $M", "True"),
+        ("(CASE WHEN v IS NULL THEN $I ELSE $D END) = $M", "True"),
+        ("(SELECT count(DISTINCT u) FROM (SELECT $M AS u FROM t UNION ALL SELECT $D))", "1"),
+        ("date_diff('day', $D, v AT TIME ZONE 'America/New_York')", "0"),
+        ("date_diff('minute', $D, $I)", "30"),
+        ("array_length(generate_series($D, $I, INTERVAL 10 MINUTE))", "4"),
+        ("(SELECT count(d) FROM t ASOF JOIN (SELECT $D AS d) MATCH_CONDITION ($I >= d))", "1"),
+    ]
+    .into_iter()
+    .map(|(expr, right)| (expr, right, outcome("(v TIMESTAMP)", &["2026-07-01 00:30"], &spelt(expr))))
+    .filter(|(_, right, found)| !found.as_ref().is_ok_and(|it| it == &[*right]));
+    assert_eq!(Vec::from_iter(wrong.map(|it| format!("{it:?}"))), [""; 0]);
+    for expr in [
+        "(SELECT a = b FROM (SELECT [$M] AS a, [$D] AS b FROM t))",
+        "(SELECT a = b FROM (SELECT (1, $M) AS a, (1, $D) AS b FROM t))",
+    ] {
+        let refusal = outcome("(v TIMESTAMP)", &["2026-07-01 00:30"], &spelt(expr)).unwrap_err();
+        assert!(refusal.to_string().contains("AT TIME ZONE"), "{expr}: {refusal}");
+    }
+}
+
+/// `$I` is an instant in Paris, `$M` the midnight before it, and `$D` its date.
+fn spelt(expr: &str) -> String {
+    let with_instant = expr.replace("$M", "date_trunc('day', $I)").replace("$I", "(v AT TIME ZONE 'Europe/Paris')");
+    with_instant.replace("$D", "DATE '2026-07-01'")
 }

@@ -27,7 +27,7 @@ pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
                 // DataFusion's own cast of the default would cut its fraction off.
                 if let ("lag" | "lead", [value, _, default]) = (call.fun.name(), &mut call.params.args[..]) {
                     if value.get_type(&schema).is_ok_and(|it| it.is_temporal()) {
-                        unify::meet(vec![value, default], Meeting::InOneColumn, &schema);
+                        unify::meet(vec![value, default], Meeting::InOneColumn, &schema)?;
                     }
                     if let Some(data_type) = value.get_type(&schema).ok().filter(|data_type| !data_type.is_null()) {
                         *default = cast(std::mem::take(default), data_type);
@@ -52,15 +52,19 @@ pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
             .map(Transformed::yes)
         };
         let node = keeping_names(node, |expr| expr.transform_up(repair))?;
+        let meet = |left: &mut Expr, right: &mut Expr| unify::meet(vec![left, right], Meeting::AsOperands, &schema);
         Ok(Transformed::yes(match node.data {
             LogicalPlan::Union(union) => unify::in_union(union)?,
             LogicalPlan::Sort(sort) => sorted_by_subquery::with_its_columns(sort)?,
             LogicalPlan::Values(values) => unify::in_values(values)?,
             LogicalPlan::Join(mut join) => {
-                join.on
-                    .iter_mut()
-                    .for_each(|(left, right)| unify::meet(vec![left, right], Meeting::AsOperands, &schema));
+                join.on.iter_mut().try_for_each(|(left, right)| meet(left, right))?;
                 count_duplicates(join)?
+            }
+            LogicalPlan::AsOfJoin(mut join) => {
+                join.on.iter_mut().try_for_each(|(left, right)| meet(left, right))?;
+                meet(&mut join.match_condition.left, &mut join.match_condition.right)?;
+                LogicalPlan::AsOfJoin(join).recompute_schema()?
             }
             node => node.recompute_schema()?,
         }))

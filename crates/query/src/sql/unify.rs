@@ -16,6 +16,9 @@ use crate::rewrite::{aliased, columns, project};
 /// Marks a CASE for the planner, which has no other way to see one.
 pub const TYPED: Kernel = Kernel { name: "#typed", ..IDENTITY };
 
+/// In any other function, a date meets the instants among its arguments.
+const KEEP_ARGUMENTS_APART: [&str; 6] = ["struct", "named_struct", "concat", "concat_ws", "format", "printf"];
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum Meeting {
     AsOperands,
@@ -28,14 +31,7 @@ pub enum Meeting {
 /// read from 2.555 equals that decimal only as a FLOAT.
 fn type_among(own: &DataType, all: &[DataType], meeting: Meeting) -> DataType {
     let part = |place: usize, field: &FieldRef| {
-        let twin = |other: &DataType| match other {
-            DataType::List(item) => Some(item.data_type().clone()),
-            DataType::Struct(fields) => {
-                Some(fields.find(field.name()).map(|(_, twin)| twin).or(fields.get(place))?.data_type().clone())
-            }
-            _ => None,
-        };
-        let wanted = type_among(field.data_type(), &all.iter().filter_map(twin).collect_vec(), meeting);
+        let wanted = type_among(field.data_type(), &twins(all, place, field.name()), meeting);
         Arc::new(field.as_ref().clone().with_data_type(wanted))
     };
     let wanted = match own {
@@ -52,34 +48,81 @@ fn type_among(own: &DataType, all: &[DataType], meeting: Meeting) -> DataType {
     wanted.unwrap_or_else(|| own.clone())
 }
 
-/// Returns whether it cast `expr`.
-fn bring(expr: &mut Expr, all: &[DataType], meeting: Meeting, schema: &DFSchema) -> bool {
-    if meeting == Meeting::AsOperands
-        && let Some(instant) = all.iter().find(|it| zones::has_own_zone(it))
-        && matches!(expr.get_type(schema), Ok(DataType::Date32))
-    {
-        *expr = zones::midnight(std::mem::take(expr), instant);
-        return true;
-    }
-    // DataFusion would drop an instant's zone beside a date, though not beside its midnight.
-    if meeting == Meeting::InOneColumn
-        && all.iter().any(zones::is_instant)
-        && matches!(expr.get_type(schema), Ok(DataType::Date32))
-    {
-        *expr = cast(std::mem::take(expr), TIMESTAMP);
-        bring(expr, all, meeting, schema);
-        return true;
-    }
-    let wanted =
-        expr.get_type(schema).ok().and_then(|own| Some(type_among(&own, all, meeting)).filter(|it| *it != own));
-    wanted.map(|wanted| *expr = cast(std::mem::take(expr), wanted)).is_some()
+/// The types of the parts that stand opposite the one at `place`.
+fn twins(all: &[DataType], place: usize, name: &str) -> Vec<DataType> {
+    let twin = |other: &DataType| match other {
+        DataType::List(item) => Some(item.data_type().clone()),
+        DataType::Struct(fields) => Some(fields.find(name).map(|it| it.1).or(fields.get(place))?.data_type().clone()),
+        _ => None,
+    };
+    all.iter().filter_map(twin).collect()
 }
 
-pub fn meet(exprs: Vec<&mut Expr>, meeting: Meeting, schema: &DFSchema) {
-    let all = exprs.iter().flat_map(|expr| expr.get_type(schema)).unique().collect_vec();
-    if all.len() > 1 {
-        exprs.into_iter().for_each(|expr| _ = bring(expr, &all, meeting, schema));
+fn parts_of(data_type: &DataType) -> &[FieldRef] {
+    match data_type {
+        DataType::List(item) => std::slice::from_ref(item),
+        DataType::Struct(fields) => fields,
+        _ => &[],
     }
+}
+
+/// Makes each date that meets an instant of a named zone its midnight there, also inside a row or list that is written
+/// out. Returns whether there was one.
+fn to_midnights(expr: &mut Expr, all: &[DataType], schema: &DFSchema) -> bool {
+    let Some(own) = expr.get_type(schema).ok().filter(|own| has_date_beside_zone(own, all)) else { return false };
+    match expr {
+        Expr::Alias(it) => to_midnights(&mut it.expr, all, schema),
+        _ if own == DataType::Date32 => {
+            let instants = all.iter().filter(|it| zones::has_own_zone(it)).cloned().collect_vec();
+            let zone = zones::of_mixture(&instants).unwrap_or_else(|| instants[0].clone());
+            *expr = zones::midnight(std::mem::take(expr), &zone);
+            true
+        }
+        Expr::ScalarFunction(call) if matches!(call.name(), "struct" | "make_array" | "named_struct") => {
+            let step = 1 + usize::from(call.name() == "named_struct");
+            let parts =
+                call.args.iter_mut().skip(step - 1).step_by(step).zip(parts_of(&own).iter().cycle()).enumerate();
+            parts
+                .map(|(at, (part, field))| to_midnights(part, &twins(all, at, field.name()), schema))
+                .fold(false, Ord::max)
+        }
+        _ => false,
+    }
+}
+
+fn has_date_beside_zone(own: &DataType, all: &[DataType]) -> bool {
+    let mut parts = parts_of(own).iter().enumerate();
+    (*own == DataType::Date32 && all.iter().any(zones::has_own_zone))
+        || parts.any(|(place, it)| has_date_beside_zone(it.data_type(), &twins(all, place, it.name())))
+}
+
+/// Returns whether it cast `expr`.
+fn bring(expr: &mut Expr, all: &[DataType], meeting: Meeting, schema: &DFSchema) -> Result<bool> {
+    let mut is_changed = to_midnights(expr, all, schema);
+    let Ok(mut own) = expr.get_type(schema) else { return Ok(is_changed) };
+    if has_date_beside_zone(&own, all) {
+        return plan_err!(
+            "a date inside a row or a list meets an instant of a named zone: give it that zone first, with AT TIME ZONE"
+        );
+    }
+    // DataFusion would drop an instant's zone beside a date, though not beside its midnight.
+    if meeting == Meeting::InOneColumn && own == DataType::Date32 && all.iter().any(zones::is_instant) {
+        (*expr, own, is_changed) = (cast(std::mem::take(expr), TIMESTAMP), TIMESTAMP, true);
+    }
+    let wanted = Some(type_among(&own, all, meeting)).filter(|it| *it != own);
+    Ok(wanted.map(|wanted| *expr = cast(std::mem::take(expr), wanted)).is_some() || is_changed)
+}
+
+pub fn meet(exprs: Vec<&mut Expr>, meeting: Meeting, schema: &DFSchema) -> Result<()> {
+    let all = exprs.iter().flat_map(|expr| expr.get_type(schema)).unique().collect_vec();
+    exprs.into_iter().filter(|_| all.len() > 1).try_for_each(|expr| bring(expr, &all, meeting, schema).map(drop))
+}
+
+/// Each argument's type, as an item and as a list.
+fn items_and_lists(args: &[Expr], schema: &DFSchema) -> Vec<DataType> {
+    let types = args.iter().flat_map(|arg| arg.get_type(schema));
+    let items = types.map(|it| if let DataType::List(item) = it { item.data_type().clone() } else { it });
+    items.flat_map(|item| [DataType::new_list(item.clone(), true), item]).collect()
 }
 
 /// Those at the top of `expr`.
@@ -87,25 +130,28 @@ pub fn operands(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     use Meeting::{AsOperands, InOneColumn};
     check_dates(&expr, schema)?;
     match &mut expr {
-        Expr::BinaryExpr(binary) => meet(vec![&mut binary.left, &mut binary.right], AsOperands, schema),
-        Expr::Between(test) => meet(vec![&mut test.expr, &mut test.low, &mut test.high], AsOperands, schema),
-        Expr::InList(test) => meet(test.list.iter_mut().chain([&mut *test.expr]).collect(), AsOperands, schema),
+        Expr::BinaryExpr(binary) => meet(vec![&mut binary.left, &mut binary.right], AsOperands, schema)?,
+        Expr::Between(test) => meet(vec![&mut test.expr, &mut test.low, &mut test.high], AsOperands, schema)?,
+        Expr::InList(test) => meet(test.list.iter_mut().chain([&mut *test.expr]).collect(), AsOperands, schema)?,
         Expr::ScalarFunction(call) if UNIFY_ARGUMENTS.contains(&call.name()) || call.name() == "array_concat" => {
-            meet(call.args.iter_mut().collect(), InOneColumn, schema)
+            meet(call.args.iter_mut().collect(), InOneColumn, schema)?;
         }
         Expr::ScalarFunction(call) if matches!(call.name(), "array_append" | "array_prepend") => {
-            let types = call.args.iter().flat_map(|arg| arg.get_type(schema));
-            let items = types.map(|it| if let DataType::List(item) = it { item.data_type().clone() } else { it });
-            let all = items.flat_map(|item| [DataType::new_list(item.clone(), true), item]).collect_vec();
-            call.args.iter_mut().for_each(|arg| _ = bring(arg, &all, InOneColumn, schema));
+            let all = items_and_lists(&call.args, schema);
+            call.args.iter_mut().try_for_each(|arg| bring(arg, &all, InOneColumn, schema).map(drop))?;
+        }
+        Expr::ScalarFunction(call) if !KEEP_ARGUMENTS_APART.contains(&call.name()) && call.args.len() > 1 => {
+            let all = items_and_lists(&call.args, schema);
+            let is_dated = |arg: &&mut Expr| arg.get_type(schema).is_ok_and(|it| has_date_beside_zone(&it, &all));
+            call.args.iter_mut().filter(is_dated).try_for_each(|arg| bring(arg, &all, AsOperands, schema).map(drop))?;
         }
         Expr::Case(case) => {
             let (whens, thens): (Vec<_>, Vec<_>) =
                 case.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();
-            meet(whens.into_iter().chain(case.expr.as_deref_mut()).collect(), AsOperands, schema);
+            meet(whens.into_iter().chain(case.expr.as_deref_mut()).collect(), AsOperands, schema)?;
             let mut results = thens.into_iter().chain(case.else_expr.as_deref_mut()).collect_vec();
             read_quoted_numbers(&mut results, schema)?;
-            meet(results, InOneColumn, schema);
+            meet(results, InOneColumn, schema)?;
         }
         Expr::InSubquery(InSubquery { expr, subquery, .. })
         | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
@@ -116,10 +162,9 @@ pub fn operands(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             };
             let both = |(value, field): (&mut Expr, &FieldRef)| {
                 let all = Vec::from_iter(value.get_type(schema).into_iter().chain([field.data_type().clone()]));
-                bring(value, &all, AsOperands, schema);
-                all
+                bring(value, &all, AsOperands, schema).map(|_| all)
             };
-            let types = values.into_iter().zip(inner).map(both).collect_vec();
+            let types = values.into_iter().zip(inner).map(both).collect::<Result<Vec<_>>>()?;
             subquery.subquery = with_columns_among(&subquery.subquery, &types, AsOperands)?;
         }
         _ => {}
@@ -168,8 +213,9 @@ fn read_quoted_numbers(results: &mut [&mut Expr], schema: &DFSchema) -> Result<(
 
 fn with_columns_among(plan: &Arc<LogicalPlan>, types: &[Vec<DataType>], meeting: Meeting) -> Result<Arc<LogicalPlan>> {
     let mut exprs = columns(plan.schema());
-    let casts = exprs.iter_mut().zip(types).map(|(expr, all)| usize::from(bring(expr, all, meeting, plan.schema())));
-    if casts.sum::<usize>() == 0 {
+    let casts =
+        exprs.iter_mut().zip(types).map(|(expr, all)| bring(expr, all, meeting, plan.schema()).map(usize::from));
+    if casts.sum::<Result<usize>>()? == 0 {
         return Ok(plan.clone());
     }
     project((**plan).clone(), aliased(exprs, plan.schema())).map(Arc::new)

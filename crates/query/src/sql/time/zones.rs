@@ -153,7 +153,6 @@ pub fn is_instant(data_type: &DataType) -> bool {
 pub fn of_mixture(types: &[DataType]) -> Option<DataType> {
     let mut zones = types.iter().filter_map(|it| match it {
         DataType::Timestamp(_, zone) => Some(zone.as_deref().filter(|zone| !matches!(*zone, "UTC" | "+00:00"))),
-        DataType::Date32 => Some(None),
         _ => None,
     });
     (!zones.all_equal()).then(in_no_zone)
