@@ -135,22 +135,17 @@ fn analyze<'a>(query: &Query, tables: &'a [Table]) -> Result<Analyzed<'a>> {
     let (plan, has_plain_numerics) = (repaired(plan)?, numeric::is_in(sql));
     let (roundings, is_postgres) =
         (quotients::of_outputs(&plan, &used), sql.contains(xorcast_model::postgres::EXACT_ROUNDING));
-    let float_uses = if is_postgres { rounding::float_uses(&plan)? } else { 0 };
-    let exact = match float_uses > 0 && quotients::any_in(&plan)? {
-        true => Some(repaired(read_with(sql, tables, window, rounding::respell_means, true)?.0)?),
-        false => None,
-    };
-    let plan = match exact {
-        Some(exact) if rounding::float_uses(&exact)? < float_uses => {
-            let exact = numeric::mend_uses(quotients::mend_stored(exact, &used)?, has_plain_numerics)?;
-            let told = if has_plain_numerics { numeric::mend_uses(plan, true)? } else { plan };
-            rounding::with_types_of(coerced(exact)?, coerced(told)?.schema())?
-        }
-        _ => coerced(match if is_postgres { quotients::mend_stored(plan, &used)? } else { plan } {
+    let plan = if is_postgres && quotients::any_decides(&plan)? {
+        let exact = repaired(read_with(sql, tables, window, rounding::respell_means, true)?.0)?;
+        let exact = numeric::mend_uses(quotients::mend_stored(exact, &used)?, has_plain_numerics)?;
+        let told = if has_plain_numerics { numeric::mend_uses(plan, true)? } else { plan };
+        rounding::with_types_of(coerced(exact)?, coerced(told)?.schema())?
+    } else {
+        coerced(match if is_postgres { quotients::mend_stored(plan, &used)? } else { plan } {
             plan if has_plain_numerics => numeric::mend_uses(plan, true)?,
-            plan if float_uses > 0 => rounding::of_floats(plan)?,
+            plan if is_postgres => rounding::of_floats(plan)?,
             plan => plan,
-        })?,
+        })?
     };
     Ok((plan, header, used, roundings))
 }

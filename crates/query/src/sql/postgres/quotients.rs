@@ -18,7 +18,7 @@ use xorcast_table::Table;
 
 use super::digits::{CUT_TO_FIT, FITTING, SURE_DIGITS, UNKNOWN_PLACES, by_first_digits, places};
 use super::numeric::LEAST_PLACES;
-use super::rounding::{compared, rounded};
+use super::rounding::{compared, deciding, rounded};
 use crate::leaf::{Leaf, Origin};
 use crate::rewrite::keeping_names;
 use crate::sql::kernel::Kernel;
@@ -62,27 +62,43 @@ const TO_SURE_DIGITS: Kernel = Kernel {
 };
 
 pub fn of_outputs(plan: &LogicalPlan, tables: &[&Table]) -> Vec<Roundings> {
-    Walk { tables, outer: HashMap::new() }.columns(plan)
+    Walk::new(tables).columns(plan)
 }
 
-/// Whether it works one out itself.
-pub fn any_in(plan: &LogicalPlan) -> Result<bool> {
-    let (mut walk, mut is_found) = (Walk { tables: &[], outer: HashMap::new() }, false);
-    plan.apply_with_subqueries(|node| {
-        let row = Row { schema: merge_schema(&node.inputs()), known: HashMap::new() };
-        node.apply_expressions(|expr| {
-            is_found = is_found || expr.exists(|it| Ok(walk.value(it, &row).is_some()))?;
-            Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+/// Whether it works one out itself, and rounds, compares or groups by a float that is made from that in any way.
+pub fn any_decides(plan: &LogicalPlan) -> Result<bool> {
+    let mut walk = Walk { follows_any_use: true, ..Walk::new(&[]) };
+    let end = plan.apply_with_subqueries(|node| {
+        let row = walk.row(node);
+        let decides = |it: &Expr| match it {
+            Expr::ScalarSubquery(it) => {
+                let fields = it.subquery.schema().fields().iter();
+                fields.zip(walk.columns(&it.subquery)).any(|(field, own)| own.is_some() && has_float(field.data_type()))
+            }
+            _ => has_float(&row.type_of(it)) && walk.output(it, &row).is_some(),
+        };
+        Ok(if deciding(node, &row.schema)?.iter().any(decides) {
+            TreeNodeRecursion::Stop
+        } else {
+            TreeNodeRecursion::Continue
         })
     })?;
-    Ok(is_found)
+    Ok(end == TreeNodeRecursion::Stop)
+}
+
+fn has_float(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::List(item) => has_float(item.data_type()),
+        DataType::Struct(fields) => fields.iter().any(|it| has_float(it.data_type())),
+        other => other.is_floating(),
+    }
 }
 
 pub fn mend_stored(plan: LogicalPlan, tables: &[&Table]) -> Result<LogicalPlan> {
     if tables.iter().all(|it| it.roundings().all(|it| it.is_none())) {
         return Ok(plan);
     }
-    let mut walk = Walk { tables, outer: HashMap::new() };
+    let mut walk = Walk::new(tables);
     let mended = plan.transform_down_with_subqueries(|node| {
         // `grouping` finds its keys by their text.
         let (row, may_change) = (walk.row(&node), !calls_grouping(&node));
@@ -107,9 +123,22 @@ struct Walk<'a> {
     tables: &'a [&'a Table],
     /// For subqueries: the latest columns of each name.
     outer: HashMap<Column, Roundings>,
+    /// A column counts as one if anything in it is, and its number then means nothing.
+    follows_any_use: bool,
 }
 
-impl Walk<'_> {
+impl<'a> Walk<'a> {
+    fn new(tables: &'a [&'a Table]) -> Self {
+        Self { tables, outer: HashMap::new(), follows_any_use: false }
+    }
+
+    fn output(&mut self, expr: &Expr, row: &Row) -> Roundings {
+        match self.follows_any_use {
+            true => expr.exists(|it| Ok(self.value(it, row).is_some())).unwrap_or(true).then_some(UNSURE),
+            false => self.value(expr, row),
+        }
+    }
+
     fn row(&mut self, node: &LogicalPlan) -> Row {
         let (inputs, mut known) = (node.inputs(), HashMap::new());
         for input in &inputs {
@@ -145,7 +174,17 @@ impl Walk<'_> {
         };
         let mut all = Vec::from_iter(node.schema().columns().iter().map(|it| row.known.get(it).copied().flatten()));
         for (place, expr) in first.into_iter().enumerate().chain((width - last.len()..).zip(last)) {
-            all[place] = self.value(expr, &row);
+            all[place] = self.output(expr, &row);
+        }
+        match node {
+            LogicalPlan::Unnest(it) if self.follows_any_use => {
+                let input = it.input.schema().columns();
+                all = it.dependency_indices.iter().map(|&at| row.known[&input[at]]).collect();
+            }
+            LogicalPlan::Values(it) if self.follows_any_use => {
+                all = (0..width).map(|at| it.values.iter().find_map(|cells| self.output(&cells[at], &row))).collect();
+            }
+            _ => {}
         }
         all
     }

@@ -11,39 +11,35 @@ use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
 use datafusion::logical_expr::{Cast, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast};
 use datafusion::sql::sqlparser::ast;
 
-use super::digits::{QUOTIENT, SURE_DIGITS};
+use super::digits::{QUOTIENT, SURE_DIGITS, places_written, widest};
 use super::numeric::by_sure_digits;
 use crate::rewrite::{aliased, columns, keeping_names, project};
 use crate::sql::kernel::{IDENTITY, Kernel};
+use crate::sql::planner::quoted;
 use crate::sql::repairs::calls_grouping;
 use crate::sql::spellings::call_of;
 
 /// It takes a mean's sum, its count and the mean itself, of which the planner keeps what fits their type.
 pub const MEAN: Kernel = Kernel { name: "#mean", ..IDENTITY };
 
-/// The places at which a float's last digits decide: where it is rounded, compared, or is a key.
-pub fn float_uses(plan: &LogicalPlan) -> Result<usize> {
-    let mut count = 0;
-    plan.apply_with_subqueries(|node| {
-        let schema = merge_schema(&node.inputs());
-        let is_float = |it: &Expr| it.get_type(&schema).is_ok_and(|it| it.is_floating());
-        count += keys_of(node).iter().filter(|it| is_float(it)).count();
-        node.apply_expressions(|expr| {
-            expr.apply(|part| {
-                count += usize::from(rounded(part).is_some_and(is_float));
-                count += usize::from(compared(part).into_iter().any(is_float));
-                count += matched(part).into_iter().filter(|it| is_float(it)).count();
-                if let Expr::InSubquery(InSubquery { subquery, .. })
-                | Expr::SetComparison(SetComparison { subquery, .. }) = part
-                {
-                    count +=
-                        subquery.subquery.schema().fields().iter().filter(|it| it.data_type().is_floating()).count();
-                }
-                Ok(TreeNodeRecursion::Continue)
-            })
+/// Any other function of a row or a list may compare its parts.
+const ONLY_MOVE_ITEMS: [&str; 5] = ["struct", "make_array", "array_element", "get_field", "array_length"];
+
+/// The values whose last digits decide something in this part of a plan: they are rounded, compared, or keys.
+pub(super) fn deciding(node: &LogicalPlan, schema: &DFSchema) -> Result<Vec<Expr>> {
+    let mut all = keys_of(node);
+    node.apply_expressions(|expr| {
+        expr.apply(|part| {
+            all.extend(rounded(part).into_iter().chain(compared(part)).chain(matched(part, schema)).cloned());
+            if let Expr::InSubquery(InSubquery { subquery, .. }) | Expr::SetComparison(SetComparison { subquery, .. }) =
+                part
+            {
+                all.push(Expr::ScalarSubquery(subquery.clone()));
+            }
+            Ok(TreeNodeRecursion::Continue)
         })
     })?;
-    Ok(count)
+    Ok(all)
 }
 
 fn keys_of(node: &LogicalPlan) -> Vec<Expr> {
@@ -52,6 +48,7 @@ fn keys_of(node: &LogicalPlan) -> Vec<Expr> {
         LogicalPlan::Distinct(Distinct::All(input)) => columns(input.schema()),
         LogicalPlan::Distinct(Distinct::On(it)) => it.on_expr.clone(),
         LogicalPlan::Join(it) => it.on.iter().flat_map(|(left, right)| [left.clone(), right.clone()]).collect(),
+        LogicalPlan::AsOfJoin(_) => node.expressions(),
         _ => Vec::new(),
     }
 }
@@ -67,7 +64,8 @@ pub(super) fn compared(expr: &Expr) -> Vec<&Expr> {
 }
 
 /// The parts that it compares in other ways.
-fn matched(expr: &Expr) -> Vec<&Expr> {
+fn matched<'e>(expr: &'e Expr, schema: &DFSchema) -> Vec<&'e Expr> {
+    let is_nested = |it: &Expr| it.get_type(schema).is_ok_and(|it| it.is_nested());
     match expr {
         Expr::Case(case) if case.expr.is_some() => {
             case.expr.as_deref().into_iter().chain(case.when_then_expr.iter().map(|it| &*it.0)).collect()
@@ -75,7 +73,13 @@ fn matched(expr: &Expr) -> Vec<&Expr> {
         Expr::InSubquery(InSubquery { expr, .. }) | Expr::SetComparison(SetComparison { expr, .. }) => vec![expr],
         Expr::BinaryExpr(it) if it.op == Operator::Modulo => vec![&it.left, &it.right],
         Expr::ScalarFunction(call) if matches!(call.name(), "nullif" | "signum" | "sign") => call.args.iter().collect(),
-        Expr::AggregateFunction(call) if call.params.distinct => call.params.args.iter().collect(),
+        Expr::ScalarFunction(call) if call.args.iter().any(is_nested) && !ONLY_MOVE_ITEMS.contains(&call.name()) => {
+            call.args.iter().collect()
+        }
+        Expr::BinaryExpr(it) if is_nested(&it.left) || is_nested(&it.right) => vec![&it.left, &it.right],
+        Expr::AggregateFunction(call) if call.params.distinct || call.func.name() == "mode" => {
+            call.params.args.iter().collect()
+        }
         Expr::WindowFunction(call) => {
             call.params.partition_by.iter().chain(call.params.order_by.iter().map(|it| &it.expr)).collect()
         }
@@ -108,10 +112,18 @@ pub fn respell_means(statement: &mut ast::Statement) {
     });
 }
 
-/// `None` unless both are exact numbers.
+/// `None` unless both are exact numbers, as one in quotes is.
 pub fn quotient(dividend: &Expr, divisor: &Expr, schema: &DFSchema) -> Option<Expr> {
-    (QUOTIENT.types)(&[dividend.get_type(schema).ok()?, divisor.get_type(schema).ok()?])?;
-    Some(QUOTIENT.call(vec![dividend.clone(), divisor.clone()]))
+    let exact = |term: &Expr| match quoted(term)
+        .filter(|it| it.trim().parse().is_ok_and(f64::is_finite))
+        .and_then(places_written)
+    {
+        Some(places) => cast(term.clone(), widest(places)),
+        None => term.clone(),
+    };
+    let terms = [dividend, divisor].map(exact);
+    (QUOTIENT.types)(&[terms[0].get_type(schema).ok()?, terms[1].get_type(schema).ok()?])?;
+    Some(QUOTIENT.call(terms.into()))
 }
 
 /// Gives the output the types that the client was told of. Only its text gives a decimal's nearest float.
