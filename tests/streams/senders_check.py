@@ -641,6 +641,14 @@ class Mqtt(unittest.TestCase):
         eventually(lambda: totals("crashed", "--provisional") == "114,114.000")
         self.assertIsNone(totals("crashed"))
 
+    def test_a_new_sources_first_message_is_missed_if_it_is_too_large(self) -> None:
+        self.set_up("dumped")
+        self.start_collector()
+        self.publish(["x" * (8 << 20)], "-q 1 -s")
+        self.publish([csv(range(61))], "-q 1 -s")
+        eventually(lambda: totals("dumped", "--provisional") == "120,120.000")
+        self.assertIsNone(totals("dumped"))
+
     def test_no_message_is_lost_when_the_collector_is_killed_or_the_broker_restarts(
         self,
     ) -> None:

@@ -16,13 +16,12 @@ impl Streams {
         _ = self.0.inbox.set(spool.join(INBOX_FOLDER));
     }
 
-    /// Has the table's windows wait for a source whose folder cannot be read.
-    pub(crate) async fn owe(&self, table: &str, source: &str) {
-        if let Some(known) = self.0.tables.get(table).await.ok().filter(|it| check_takes_writes(&it.info).is_ok()) {
-            let (done, is_done) = tokio::sync::oneshot::channel();
-            _ = self.0.send(known.clone(), source, Event::Owe { known, done });
-            _ = is_done.await;
-        }
+    /// Has the table's windows wait for a source whose files cannot be taken.
+    pub(crate) async fn owe(&self, table: &str, source: &str) -> xorcast_ingest::Result<()> {
+        let (known, (done, is_done)) = (self.0.tables.get(table).await?, tokio::sync::oneshot::channel());
+        check_takes_writes(&known.info)?;
+        _ = self.0.send(known.clone(), source, Event::Owe { known, done });
+        is_done.await.unwrap_or_else(|_| Err(crate::no_log()))
     }
 }
 

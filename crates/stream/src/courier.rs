@@ -208,6 +208,8 @@ impl Stream {
             DiskCheck::Waiting(_) => (false, i64::MIN),
             check => (check == DiskCheck::Lacking, through_unix_ms),
         };
+        // A box that has just started knows only its own clock.
+        self.shared.ingester.host.grid_unix_ms().await?;
         self.said_unix_ms.fetch_max(through_unix_ms, Ordering::Relaxed);
         Ok(Word { through_unix_ms, has_lost_rows, ..self.unchecked_word(known, hold) })
     }

@@ -171,7 +171,7 @@ impl<'a> Desk<'a> {
                     self.speak().await;
                 }
                 Event::Defined(known) => _ = self.keep_definition(known).await,
-                Event::Owe { known, done: _done } => _ = self.announce(known, Ack::Box).await,
+                Event::Owe { known, done } => _ = done.send(self.announce(known, Ack::Box).await),
                 Event::Speak => self.speak().await,
                 Event::Disowned => {
                     self.announced = None;
@@ -282,7 +282,14 @@ impl<'a> Desk<'a> {
         let Cutter { rules, window_s, ref front, .. } = self.cutter;
         let presumed = Window::containing(front.past.passed_unix_ms.unwrap_or(now_unix_ms).div_euclid(1000), window_s);
         let windows = written.sightings.iter().map(|it| rules.window_of(it, window_s));
-        self.skipper.add(written, windows, presumed, || self.stream.shared.next_mark())
+        let lateness_s = i64::from(rules.patience.lateness_s.unwrap_or(0));
+        let open = front.unix_ms.or(front.past.passed_unix_ms).map(|it| it.div_euclid(1000)).into_iter().flat_map(
+            |passed_s| {
+                let first = Window::containing(passed_s - lateness_s, window_s).start_unix_s;
+                (first..=passed_s).step_by(window_s as usize).map(|start_unix_s| Window { start_unix_s })
+            },
+        );
+        self.skipper.add(written, windows, presumed, open, || self.stream.shared.next_mark())
     }
 
     /// A box that has restarted on an island goes by its head.

@@ -1,13 +1,14 @@
 //! Writes that a program on this box has synced to files, as `xorcast collect` does. It needs no token, and no running box.
 //!
 //! ```text
-//! SPOOL/.streams/TABLE/SOURCE/SERIAL.json     an object on each line
-//! SPOOL/.streams/TABLE/SOURCE/SERIAL.ns       line protocol, or .us, .ms or .s
-//! SPOOL/.streams/TABLE/SOURCE/SERIAL.lost     rows are missing here, and nobody knows which
-//! SPOOL/.streams/TABLE/SOURCE/SERIAL.began    nothing earlier was kept for this folder: a loss, unless the source is new
-//! SPOOL/.streams/TABLE/SOURCE/SERIAL.MS.began  it was last sent a message then: a loss, if another has stood in since
-//! SPOOL/.streams/TABLE/SOURCE/.SERIAL.whole   read in place of SERIAL.json, whose CSV is cut into rows for 0.6.0
-//! SPOOL/.streams/TABLE/SOURCE/refused/        copies of those that had bad rows, each with its `.why`
+//! In SPOOL/.streams/TABLE/SOURCE/
+//! SERIAL.DIGEST.json    an object on each line
+//! SERIAL.DIGEST.ns      line protocol, or .us, .ms or .s
+//! SERIAL.lost           rows are missing here, and nobody knows which
+//! SERIAL.began          nothing earlier was kept for this folder: a loss, unless the source is new
+//! SERIAL.MS.began       it was last sent a message then: a loss, if another has stood in since
+//! .SERIAL.DIGEST.whole  read in place of SERIAL.DIGEST.json, whose CSV is cut into rows for 0.6.0
+//! refused/              copies of those that had bad rows, each with its `.why`
 //! ```
 //!
 //! They are written in order of name with `ack=box`, and then removed.
@@ -20,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 use xorcast_catalog::input::{Hold, Stream, Word};
 use xorcast_catalog::{Intake, Source};
@@ -29,7 +30,7 @@ use xorcast_model::writes::WriteFormat;
 
 use crate::request::Sender;
 use crate::tables::Known;
-use crate::{Ack, Error, Request, Streams, Taken, check_takes_writes, twin_with_whole_messages};
+use crate::{Ack, Error, Request, Streams, Taken, check_takes_writes, inbox_file, twin_with_whole_messages};
 
 pub const INBOX_FOLDER: &str = ".streams";
 /// The folder of the source that is named after the box.
@@ -42,6 +43,8 @@ pub const INBOX_BEGINNING: &str = "began";
 const PRECISIONS: [&str; 4] = ["ns", "us", "ms", "s"];
 const IDLE_POLL: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
+/// For a file that fails its digest, as while it is being copied here. Its rows then count as lost.
+const WHOLE_WAIT_MAX: Duration = Duration::from_secs(120);
 /// Small files share a write.
 const WRITE_BYTES: usize = 1 << 20;
 
@@ -76,8 +79,15 @@ fn name(path: &Path) -> String {
     path.file_name().unwrap_or_default().to_string_lossy().into_owned()
 }
 
-/// The first files that are of one kind, and their lines. There are none if the very first cannot be a write.
-fn next_write(files: &[PathBuf]) -> io::Result<(Vec<PathBuf>, Bytes)> {
+enum Next {
+    /// The first files that are of one kind, and their lines.
+    Rows(Vec<PathBuf>, Bytes),
+    /// The very first is a mark, or too large.
+    NoWrite,
+    NotWhole,
+}
+
+fn next_write(files: &[PathBuf]) -> io::Result<Next> {
     let (mut taken, mut body) = (Vec::new(), Vec::new());
     for path in files.iter().take_while(|it| it.extension() == files[0].extension()) {
         let is_mark = path.extension().is_some_and(|it| it == INBOX_LOSS || it == INBOX_BEGINNING);
@@ -86,11 +96,15 @@ fn next_write(files: &[PathBuf]) -> io::Result<(Vec<PathBuf>, Bytes)> {
         if body.len() >= WRITE_BYTES || is_mark || fs::metadata(read)?.len() > INBOX_FILE_BYTES_MAX as u64 {
             break;
         }
-        body.extend(fs::read(read)?);
+        match inbox_file::read(path, read)? {
+            Some(content) => body.extend(content),
+            None if taken.is_empty() => return Ok(Next::NotWhole),
+            None => break,
+        }
         body.extend((body.last() != Some(&b'\n')).then_some(b'\n'));
         taken.push(path.clone());
     }
-    Ok((taken, body.into()))
+    Ok(if taken.is_empty() { Next::NoWrite } else { Next::Rows(taken, body.into()) })
 }
 
 fn write_whole(path: &Path, content: &[u8]) -> io::Result<()> {
@@ -129,7 +143,7 @@ impl Streams {
                 if let Some(error) = error {
                     // Which sources it has is not known, so the box's own stands for them.
                     let link = &self.0.ingester.link;
-                    self.owe(&name(&folder), &format!("@{}", link.grid().name(link.id()))).await;
+                    _ = self.owe(&name(&folder), &format!("@{}", link.grid().name(link.id()))).await;
                     let trouble = (name(&folder), format!("{}: {error}", folder.display()));
                     self.0.inbox_errors.lock().insert(folder, trouble);
                     continue;
@@ -143,8 +157,9 @@ impl Streams {
 
     async fn feed(self, folder: PathBuf) {
         let table = folder.parent().map(name).unwrap_or_default();
+        let mut unwhole = None;
         loop {
-            let outcome = self.take_files(&table, &folder).await;
+            let outcome = self.take_files(&table, &folder, &mut unwhole).await;
             let trouble = outcome.as_ref().err().map(|error| (table.clone(), format!("{}: {error}", folder.display())));
             match trouble {
                 Some(trouble) => _ = self.0.inbox_errors.lock().insert(folder.clone(), trouble),
@@ -154,7 +169,13 @@ impl Streams {
         }
     }
 
-    async fn take_files(&self, table: &str, folder: &Path) -> Result<(), Error> {
+    /// `unwhole` is the last file that failed its digest, and since when.
+    async fn take_files(
+        &self,
+        table: &str,
+        folder: &Path,
+        unwhole: &mut Option<(PathBuf, Instant)>,
+    ) -> Result<(), Error> {
         let (ingester, own) = (&self.0.ingester, folder.to_owned());
         let source = match name(folder) {
             name if name == OWN_SOURCE => ingester.link.grid().name(ingester.link.id()),
@@ -171,16 +192,27 @@ impl Streams {
         };
         let listed = ingester.cpu.brief(list).await;
         if listed.is_err() {
-            self.owe(table, &source).await;
+            _ = self.owe(table, &source).await;
         }
         let mut files: Vec<_> = listed.map_err(ingest::Error::from)?;
         while !files.is_empty() {
             let known = self.0.tables.get(table).await?;
             check_takes_writes(&known.info)?;
             let (read, all) = ingester.cpu.decoding(move || (next_write(&files), files)).await;
-            let ((taken, body), first) = (read.map_err(ingest::Error::from)?, all[0].clone());
+            let (next, first) = (read.map_err(ingest::Error::from)?, all[0].clone());
+            let is_whole = !matches!(next, Next::NotWhole);
+            let (taken, body) = if let Next::Rows(taken, body) = next { (taken, body) } else { Default::default() };
             files = all[taken.len().max(1)..].to_vec();
             let outcome = match taken.is_empty() {
+                true if !is_whole => {
+                    unwhole.take_if(|(path, _)| *path != first);
+                    let why = format!("{} is cut short or damaged", name(&first));
+                    if unwhole.get_or_insert((first.clone(), Instant::now())).1.elapsed() < WHOLE_WAIT_MAX {
+                        _ = self.owe(table, &source).await;
+                        return Err(ingest::Error::unavailable(why).into());
+                    }
+                    Err(ingest::Error::Invalid(why).into())
+                }
                 true if first.extension().is_some_and(|it| it == INBOX_BEGINNING) => {
                     let heard_unix_ms = name(&first).split('.').nth(1).and_then(|it| it.parse().ok());
                     if heard_unix_ms.is_some() && ingester.live.is_adrift() {
@@ -270,6 +302,15 @@ impl Streams {
     /// Leaves every window that has begun, and has no receipt, to an operator. Later rows wait for this, or they would vouch.
     async fn report_loss(&self, known: &Known, source: &str) -> ingest::Result<()> {
         let (ingester, known) = (&self.0.ingester, self.0.tables.refresh(&known.table.name).await?);
+        // The log passes over the last word of a source that it has never heard of.
+        if ingester
+            .catalog
+            .stream(known.table.name.clone(), Source::named(source), ingester.catalog.deadline())
+            .await?
+            .is_none()
+        {
+            self.owe(&known.table.name, source).await?;
+        }
         let word = Word {
             patience: known.info.intake.patience,
             // Whatever the box holds, it has said so since.

@@ -20,6 +20,7 @@ mod desk;
 mod front;
 mod hand_over;
 mod inbox;
+mod inbox_file;
 mod journal;
 mod older;
 mod original;
@@ -48,6 +49,7 @@ use xorcast_store::Disk;
 
 pub use crate::hand_over::HandOver;
 pub use crate::inbox::{INBOX_BEGINNING, INBOX_FILE_BYTES_MAX, INBOX_FOLDER, INBOX_LOSS, OWN_SOURCE};
+pub use crate::inbox_file::inbox_file_name;
 use crate::journal::Journal;
 pub use crate::request::{Ack, Error, Request, Taken};
 use crate::stream::{Event, Stream};

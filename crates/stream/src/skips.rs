@@ -1,4 +1,5 @@
-//! Says against which windows a stream's refused rows count: a row's own, or else those of the rows beside it.
+//! Says against which windows a stream's refused rows count: a row's own, or else those of the rows beside it and
+//! those that late rows may still come for.
 
 use std::collections::BTreeSet;
 
@@ -21,12 +22,13 @@ pub(crate) struct Skipper {
 
 impl Skipper {
     /// `windows` are those of the write's good rows, in their order. The source is `presumed` to be in a window until it has
-    /// had a row. Gives the counts that have changed.
+    /// had a row, and `still_open` are those within its lateness. Gives the counts that have changed.
     pub fn add(
         &mut self,
         written: &Written,
         mut windows: impl DoubleEndedIterator<Item = Window> + Clone,
         presumed: Window,
+        still_open: impl Iterator<Item = Window>,
         new_mark: impl Fn() -> Mark,
     ) -> SkipCounts {
         let mut added = Vec::from_iter(written.refused_by_window.iter().map(|(&window, &rows)| (window, None, rows)));
@@ -41,6 +43,7 @@ impl Skipper {
                 *rows += untimed;
                 beside.insert(*before);
             }
+            beside.extend(still_open);
             let mut previous = None;
             added.extend(beside.into_iter().map(|window| (window, previous.replace(window), untimed)));
         }
@@ -68,14 +71,29 @@ mod tests {
 
     /// Each as its window, the one before that shares the rows, and the count.
     fn add(skipper: &mut Skipper, good: &[i64], timed: &[(i64, u64)], untimed: u64) -> Vec<(i64, Option<i64>, u64)> {
+        add_while(&[], skipper, good, timed, untimed)
+    }
+
+    fn add_while(
+        open: &[i64],
+        skipper: &mut Skipper,
+        good: &[i64],
+        timed: &[(i64, u64)],
+        untimed: u64,
+    ) -> Vec<(i64, Option<i64>, u64)> {
         let window = |start_unix_s| Window { start_unix_s };
         let written = Written {
             bad: Refusals { rows: untimed + timed.iter().map(|it| it.1).sum::<u64>(), reasons: Vec::new() },
             refused_by_window: timed.iter().map(|&(start, rows)| (window(start), rows)).collect(),
             ..Written::default()
         };
-        let changed =
-            skipper.add(&written, good.iter().copied().map(window), window(99), || Mark { run: 1, serial: 1 });
+        let changed = skipper.add(
+            &written,
+            good.iter().copied().map(window),
+            window(99),
+            open.iter().copied().map(window),
+            || Mark { run: 1, serial: 1 },
+        );
         changed
             .0
             .into_iter()
@@ -98,5 +116,12 @@ mod tests {
         assert_eq!(add(skipper, &[], &[], 2), [(6, None, 2)]);
         assert_eq!(add(skipper, &[7, 8], &[], 0), [(7, Some(6), 2)]);
         assert_eq!(add(skipper, &[9], &[], 0), []);
+    }
+
+    #[test]
+    fn one_without_also_counts_against_the_windows_that_are_still_open() {
+        let skipper = &mut Skipper::default();
+        assert_eq!(add_while(&[5], skipper, &[6], &[(6, 1)], 0), [(6, None, 1)]);
+        assert_eq!(add_while(&[5], skipper, &[], &[], 20), [(5, None, 20), (6, Some(5), 20)]);
     }
 }

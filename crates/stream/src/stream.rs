@@ -67,7 +67,7 @@ pub(crate) enum Event {
     /// A collector may have acknowledged rows that the box cannot read.
     Owe {
         known: Arc<Known>,
-        done: oneshot::Sender<()>,
+        done: oneshot::Sender<xorcast_ingest::Result<()>>,
     },
     Wake,
     /// The log should hear how far the box has come.

@@ -9,7 +9,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::Result;
 use bytes::Bytes;
 use xorcast_node::stream::{
-    INBOX_BEGINNING, INBOX_FILE_BYTES_MAX, INBOX_FOLDER, INBOX_LOSS, takes_whole_messages, twin_with_whole_messages,
+    INBOX_BEGINNING, INBOX_FILE_BYTES_MAX, INBOX_FOLDER, INBOX_LOSS, inbox_file_name, takes_whole_messages,
+    twin_with_whole_messages,
 };
 use xorcast_table::{CsvAs, MESSAGE_END, MessageRow, message_rows};
 
@@ -126,14 +127,19 @@ impl Folder {
         Ok(())
     }
 
-    fn next_name(&self, ending: &str) -> String {
-        format!("{:020}.{ending}", self.serial + 1)
+    fn add(&mut self, ending: &str, content: &[u8]) -> Result<()> {
+        self.serial += 1;
+        self.write(&format!("{:020}.{ending}", self.serial), content)
     }
 
-    fn add(&mut self, ending: &str, content: &[u8]) -> Result<()> {
-        self.write(&self.next_name(ending), content)?;
+    /// The box reads `whole`.
+    fn add_rows(&mut self, ending: &str, rows: &str, whole: &str) -> Result<()> {
         self.serial += 1;
-        Ok(())
+        let name = inbox_file_name(self.serial, whole.as_bytes(), ending);
+        if whole != rows {
+            self.write(&name_of(&twin_with_whole_messages(name.as_ref())), whole.as_bytes())?;
+        }
+        self.write(&name, rows.as_bytes())
     }
 }
 
@@ -198,11 +204,11 @@ impl Drafts {
 
     fn flush(&mut self, folder: &mut Folder) -> Result<()> {
         let Self { json, twin, lines } = std::mem::take(self);
-        if twin != json {
-            folder.write(&name_of(&twin_with_whole_messages(folder.next_name("json").as_ref())), twin.as_bytes())?;
-        }
-        let drafts = [("json".to_owned(), json), (folder.precision.clone(), lines)];
-        drafts.iter().filter(|it| !it.1.is_empty()).try_for_each(|(ending, text)| folder.add(ending, text.as_bytes()))
+        let drafts = [("json".to_owned(), &json, &twin), (folder.precision.clone(), &lines, &lines)];
+        drafts
+            .iter()
+            .filter(|it| !it.1.is_empty())
+            .try_for_each(|(ending, rows, whole)| folder.add_rows(ending, rows, whole))
     }
 }
 
@@ -215,12 +221,28 @@ mod tests {
 
     use super::*;
 
+    fn files_of(folder: &Folder) -> Vec<PathBuf> {
+        let all = fs::read_dir(&folder.path).unwrap().map(|it| it.unwrap().path());
+        all.filter(|it| !name_of(it).starts_with('.')).sorted().collect()
+    }
+
+    #[test]
+    fn a_garbled_line_stays_at_its_place_and_spoils_no_other() {
+        let spool = tempfile::tempdir().unwrap();
+        let mut folder = Folder::open(spool.path(), "t", "box", "s".into()).unwrap();
+        folder.keep(&[Bytes::from_static(b"t kw=1 1\n#\n?? 2\nt a=\"x 3\nt,m=\xe9 kw=1 4\nt kw=5 5\n")]).unwrap();
+        let [file] = &files_of(&folder)[..] else { panic!("{:?}", files_of(&folder)) };
+        let body = fs::read_to_string(file).unwrap();
+        assert!(body.starts_with("t kw=1 1\n?? 2\n") && body.ends_with("\nt kw=5 5\n"), "{body}");
+        assert_eq!(xorcast_table::garbled_lines(body.as_bytes(), &[]), 3);
+    }
+
     /// The rows that are stored, and those that are set aside.
     fn counts(rule: &str, messages: &[Bytes]) -> (usize, u64) {
         let spool = tempfile::tempdir().unwrap();
         let mut folder = Folder::open(spool.path(), "t", "box", "s".into()).unwrap();
-        let file = folder.path_of(&folder.next_name("json"));
         folder.keep(messages).unwrap();
+        let file = files_of(&folder).remove(0);
         let body = fs::read(twin_with_whole_messages(&file)).or_else(|_| fs::read(file)).unwrap().into();
         let options = format!("time_zone = 'Europe/Paris', repeated_hour = {rule}");
         let table = Table::parse(&format!("CREATE TABLE t (m VARCHAR, ts TIMESTAMP, kw DOUBLE) WITH ({options})"));

@@ -11,7 +11,6 @@ use serde_json::value::RawValue;
 
 use super::json::{REFUSED, REFUSED_TEXT, items};
 use super::line_syntax::{Line, lines};
-use super::lines::syntax_problem;
 use super::whole_csv;
 use crate::read::blocks::MARK;
 use crate::read::csv::CsvFile;
@@ -60,10 +59,7 @@ pub fn message_rows(table: &str, message: &Bytes, csv: CsvAs, each: &mut dyn FnM
     // The first row may be the broken one.
     if !begins_as_json && lines(text).any(is_line) {
         for line in lines(text) {
-            each(match syntax_problem(&line) {
-                None => MessageRow::LineProtocol(String::from_utf8_lossy(line.text).into()),
-                Some(problem) => refused(line.text, &problem),
-            });
+            each(MessageRow::LineProtocol(standing_alone(&line)));
         }
     } else if begins_as_json || filled_lines(text).any(is_object) {
         for (_, item) in items(text) {
@@ -81,6 +77,14 @@ pub fn message_rows(table: &str, message: &Bytes, csv: CsvAs, each: &mut dyn FnM
         }
     }
     Ok(())
+}
+
+/// A garbled line stays among its neighbours, by which its windows are found. It must not reach into the next, or become sound.
+fn standing_alone(line: &Line) -> String {
+    match str::from_utf8(line.text) {
+        Ok(text) if line.is_sound || !text.contains(['"', '\\']) => text.into(),
+        _ => format!(",{}", String::from_utf8_lossy(line.text).replace(['"', '\\'], "'")),
+    }
 }
 
 fn refused(text: &[u8], problem: &str) -> MessageRow {
