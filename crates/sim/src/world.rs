@@ -48,6 +48,8 @@ pub struct World<'a> {
     pub processors: BTreeMap<NodeId, Arc<Processor>>,
     pub history: History,
     pub faults: RefCell<Faults>,
+    /// For boxes that start from now on, beside the usual error.
+    pub wild_clocks_ms: RefCell<BTreeMap<NodeId, i64>>,
     /// Rings whenever a box in service is called about a job or a round.
     pub job_calls: Arc<Notify>,
     running: RefCell<BTreeMap<NodeId, Process>>,
@@ -112,6 +114,7 @@ impl<'a> World<'a> {
         let (faults, job_calls, running, catalogs) = Default::default();
         Self {
             scenario,
+            wild_clocks_ms: RefCell::default(),
             readings: part.map(|part| Readings::new(part, &network)),
             network,
             disks,
@@ -166,6 +169,7 @@ impl<'a> World<'a> {
         let clock_error_ms = self.random(|rng| rng.random_range(-CLOCK_ERROR_MS_MAX..CLOCK_ERROR_MS_MAX));
         // The main job is timed from its close.
         let clock_error_ms = if self.readings.is_some() { 0 } else { clock_error_ms };
+        let clock_error_ms = clock_error_ms + self.wild_clocks_ms.borrow().get(&id).unwrap_or(&0);
         let scratch = Scratch::new(memory.clone(), std::env::temp_dir());
         let mut parts = Parts {
             link: self.network.attach(id),

@@ -42,6 +42,20 @@ fn a_page_that_is_gone_or_damaged_at_its_end_is_noticed_though_a_later_one_is_so
 }
 
 #[test]
+fn a_wiped_disk_is_noticed_though_its_box_starts_with_a_slow_clock() {
+    play(async |story| {
+        story.hold_rows().await;
+        story.strike(Fault::Wipe, &[HOLDER]);
+        story.0.wild_clocks_ms.borrow_mut().insert(HOLDER, -86_400_000);
+        story.relieve(Fault::Wipe, &[HOLDER]).await;
+        story.write(OTHER, Ack::Grid, 13..=900).await;
+        wait(30).await;
+        let (seconds, is_final) = story.first_window().await;
+        assert!(seconds < 900 && !is_final, "it has {seconds} s, and is final: {is_final}");
+    });
+}
+
+#[test]
 fn an_old_disk_is_noticed_after_a_power_cut() {
     play(async |story| {
         story.hold_rows().await;
