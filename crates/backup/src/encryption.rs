@@ -7,12 +7,13 @@ use ring::rand::{SystemRandom, generate};
 use ring::{hkdf, hmac};
 use xorcast_model::Digest;
 
-use crate::format::{LATEST, is_object_file, object_file};
+use crate::format::{LATEST, damaged, is_object_file, object_file};
 use crate::{Error, Result, Store};
 
 const MAGIC: &[u8] = b"xorcast encrypted 1\n";
-/// An empty file, by which to tell a damaged `latest` from a wrong key.
+/// It shows the place's key, or that it has none.
 const KEY_CHECK: &str = "key-check";
+const PLAIN: &[u8] = b"plain\n";
 const SALT_BYTES: usize = 32;
 const SECRET_BYTES_MIN: usize = 32;
 
@@ -61,7 +62,7 @@ impl Key {
     }
 }
 
-/// A place is either plain or has one key. Its newest point is read first, and shows which.
+/// A place is either plain or has one key. [`Self::claim`] it before anything is written.
 pub struct Encrypting<S> {
     pub store: S,
     pub key: Option<Key>,
@@ -74,9 +75,28 @@ impl<S> Encrypting<S> {
 }
 
 impl<S: Store> Encrypting<S> {
+    /// Refuses a place that has another key, or none where one is given. A new place gets this one.
+    pub async fn claim(&self) -> Result<()> {
+        let check = self.store.get(KEY_CHECK).await?;
+        if check.as_ref().is_some_and(|file| self.is_own_check(file)) {
+            return Ok(());
+        }
+        // The check may be damaged, and plain places of earlier releases have none. `latest` then decides.
+        let is_encrypted = check.as_ref().is_some_and(|file| file.starts_with(MAGIC));
+        let has_own_latest = (self.key.is_some() || !is_encrypted) && self.get(LATEST).await?.is_some();
+        if check.is_some() && !has_own_latest {
+            self.get(KEY_CHECK).await?;
+            return Err(damaged(KEY_CHECK, "does not show whether it has a key. Start a new place"));
+        }
+        self.put(KEY_CHECK, if self.key.is_some() { Bytes::new() } else { PLAIN.into() }).await
+    }
+
+    fn is_own_check(&self, file: &[u8]) -> bool {
+        self.key.as_ref().map_or(file == PLAIN, |key| key.decrypt(KEY_CHECK, file).is_some())
+    }
+
     async fn has_right_key(&self) -> Result<bool> {
-        let Some(key) = &self.key else { return Ok(false) };
-        Ok(self.store.get(KEY_CHECK).await?.is_some_and(|file| key.decrypt(KEY_CHECK, &file).is_some()))
+        Ok(self.store.get(KEY_CHECK).await?.is_some_and(|file| self.is_own_check(&file)))
     }
 }
 
@@ -95,9 +115,6 @@ impl<S: Store> Store for Encrypting<S> {
         match is_object_file(name) || (name == LATEST && self.has_right_key().await?) {
             // It then fails its check, and the next backup writes it again.
             true => Ok(Some(Bytes::new())),
-            false if name == LATEST && self.key.is_some() => Err(Error::Invalid(format!(
-                "the backup's file {name:?} {fault}. If you are sure of the key, remove that file, or restore a --point"
-            ))),
             false => Err(Error::Invalid(format!("the backup's file {name:?} {fault}"))),
         }
     }
@@ -108,19 +125,55 @@ impl<S: Store> Store for Encrypting<S> {
 
     async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
         let Some(key) = &self.key else { return self.store.put(name, bytes).await };
-        let check = (name == LATEST).then_some((KEY_CHECK, Bytes::new()));
-        for (name, bytes) in check.into_iter().chain([(name, bytes)]) {
-            let file = key.encrypt(name, &bytes);
-            let file = file.ok_or_else(|| Error::Failed("this machine has no source of random numbers".into()))?;
-            self.store.put(&self.stored_name(name), file).await?;
-        }
-        Ok(())
+        let file = key.encrypt(name, &bytes);
+        let file = file.ok_or_else(|| Error::Failed("this machine has no source of random numbers".into()))?;
+        self.store.put(&self.stored_name(name), file).await
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::cell::RefCell;
+    use std::collections::BTreeMap;
+
+    use futures::FutureExt;
+
     use super::*;
+
+    type Files = RefCell<BTreeMap<String, Bytes>>;
+
+    impl Store for &Files {
+        async fn get(&self, name: &str) -> Result<Option<Bytes>> {
+            Ok(self.borrow().get(name).cloned())
+        }
+
+        async fn has(&self, name: &str) -> Result<bool> {
+            Ok(self.borrow().contains_key(name))
+        }
+
+        async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+            self.borrow_mut().insert(name.to_owned(), bytes);
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn a_place_keeps_its_key_whichever_one_file_is_missing_or_damaged() {
+        let backs_up = |store: &Files, secret: Option<u8>| {
+            let place = Encrypting { store, key: secret.map(|it| Key::new(&[it; 32]).unwrap()) };
+            let backup = async { place.claim().await.and(Ok(place.put(LATEST, "point".into())))?.await };
+            backup.now_or_never().unwrap().is_ok()
+        };
+        let secrets = [None, Some(1), Some(2)];
+        for (own, file, left) in itertools::iproduct!(secrets, [LATEST, KEY_CHECK], [None, Some("damaged")]) {
+            let files = Files::default();
+            assert!(backs_up(&files, own));
+            files.borrow_mut().remove(file);
+            files.borrow_mut().extend(left.map(|it| (file.to_owned(), it.into())));
+            assert!(secrets.into_iter().all(|it| it == own || !backs_up(&files, it)), "{own:?} {file} {left:?}");
+            assert!(backs_up(&files, own), "{own:?} {file} {left:?}");
+        }
+    }
 
     #[test]
     fn a_file_opens_only_unchanged_under_its_own_name_and_key() {

@@ -5,7 +5,7 @@
 //! | `objects/XX/DIGEST` | A [`Content`], just as a box sealed it |
 //! | `points/NAME` | A [`Point`]. It is written when all its objects are there |
 //! | `latest` | The name of the newest point. It is written last |
-//! | `key-check` | Nothing, encrypted. A plain place has none |
+//! | `key-check` | Nothing, encrypted, or the word `plain`. It is written first |
 
 use std::collections::BTreeSet;
 
@@ -40,7 +40,7 @@ pub struct Terms {
 pub struct Snapshot {
     #[n(0)]
     pub terms: Terms,
-    /// A [`State`]. These stay the leader's bytes, since the program that takes the backup may be older.
+    /// A [`State`]. These stay the leader's bytes, so that no program's copy drops a field.
     #[cbor(n(1), with = "cbor::shared")]
     pub state: Bytes,
 }

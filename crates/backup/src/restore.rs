@@ -46,8 +46,8 @@ pub struct Restored {
 }
 
 pub async fn restore(store: &impl Store, remote: &impl Remote, options: RestoreOptions) -> Result<Restored> {
-    let (point, terms) = (Point::read(store, options.point.as_deref()).await?, remote.terms().await?);
-    let (old, key) = (&point.snapshot.terms, options.key);
+    let (mut point, terms) = (Point::read(store, options.point.as_deref()).await?, remote.terms().await?);
+    let (old, key) = (&point.snapshot.terms.clone(), options.key);
     if old.cluster_version > terms.cluster_version {
         return Err(Error::Invalid(format!(
             "the backup has cluster version {}, and this grid only {}: upgrade it first",
@@ -55,6 +55,7 @@ pub async fn restore(store: &impl Store, remote: &impl Remote, options: RestoreO
         )));
     }
     let mut state = point.snapshot.state()?;
+    point.lost.extend(left_out_counts(store, &state).await?);
     state.set_rules(Rules::of(terms.cluster_version));
     let boxes = successors(&old.grid, state.input().boxes(), &terms.grid, &options.renames)?;
     let mut lost = unseal(store, &point, &mut state).await?;
@@ -146,6 +147,18 @@ async fn for_each<T>(
         stream::iter(batch).map(|it| work(it)).buffer_unordered(REQUESTS_AT_ONCE_MAX).try_collect().await
     })
     .await
+}
+
+/// The program of 0.7.0 could back up a grid of version 3, and did not know its stored counts. Results can give them again.
+async fn left_out_counts(store: &impl Store, state: &State) -> Result<Vec<Digest>> {
+    let mut left_out = Vec::new();
+    let counts = state.objects().filter(|(owner, _)| matches!(owner, Owner::Counts { .. }));
+    for (_, object) in counts.filter(|_| state.rules() == Rules::V3) {
+        if !store.has(&object_file(object.digest)).await? {
+            left_out.push(object.digest);
+        }
+    }
+    Ok(left_out)
 }
 
 /// Brings every file into the state, and gives the manifests that the backup did without.

@@ -135,6 +135,14 @@ pub enum Command {
     /// From cluster version 3 on. It is refused unless that version is the present one.
     #[n(31)]
     Backdate(#[n(0)] crate::Backdating),
+    /// Begins the epoch, if this is the first change that is handed in for it. From cluster version 4 on.
+    #[n(32)]
+    HandIn {
+        #[n(0)]
+        epoch: u64,
+        #[n(1)]
+        change: RecoveryChange,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

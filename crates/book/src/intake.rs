@@ -95,12 +95,17 @@ impl State {
         windows: &mut Spared,
         versions: &mut BTreeSet<Position>,
     ) {
+        let unconfirmed = BTreeSet::from_iter(self.tables_of_unconfirmed_retention());
         for (table, overdue) in self.input.overdue_windows(now_unix_ms, retention_s) {
+            let is_held = unconfirmed.contains(&table);
             let readers = Vec::from_iter(self.running_jobs().filter(|job| job.pin.reads.contains_key(&table)));
-            let read = overdue.into_iter().filter(|&window| readers.iter().any(|job| job.reads(window)));
+            let read = overdue.into_iter().filter(|&window| is_held || readers.iter().any(|job| job.reads(window)));
             windows.entry(table).or_default().extend(read);
         }
-        if !self.input.overdue_versions(now_unix_ms, retention_s).is_empty() {
+        let overdue = self.input.overdue_versions(now_unix_ms, retention_s);
+        if !overdue.is_empty() {
+            let is_held = |&version: &Position| unconfirmed.iter().any(|table| self.has_lookup_version(table, version));
+            versions.extend(overdue.into_iter().filter(is_held));
             versions.extend(self.running_jobs().flat_map(|job| job.pin.versions.values()));
             versions.extend(self.kept_roll_up_versions());
             versions.extend(self.versions_of_kept_windows());

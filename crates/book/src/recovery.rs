@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use minicbor::{Decode, Encode};
-use xorcast_input::{self as input, Reading, Rule, Stamp, Touched, WindowState};
+use xorcast_input::{self as input, Reading, Rule, Rules, Stamp, Touched, WindowState};
 use xorcast_model::{Digest, JobError, Window};
 
 use crate::changes::Review;
@@ -102,12 +102,32 @@ impl crate::WithFiles<'_> {
     }
 }
 
+impl RecoveryChange {
+    /// The command by which a leader of this epoch takes it back.
+    pub fn handed_in(self, epoch: u64, rules: Rules) -> Command {
+        if rules.has(Rule::OrderedRecovery) { Command::HandIn { epoch, change: self } } else { Command::Recovery(self) }
+    }
+}
+
 impl State {
-    /// After a forced recovery. Every position of the history that was given up is before all that follow.
+    /// Every position of the history that was given up is before all that follow. The log calls it when a forced recovery
+    /// ends, by which time anything that was handed in has done so too.
     pub fn begin_epoch(&mut self, epoch: u64) {
-        let epoch = epoch.saturating_add(self.restores.epochs);
-        self.position = self.position.max(epoch.min(u16::MAX.into()) << input::POSITION_BITS);
+        self.position = self.position.max(self.start_of(epoch));
         self.doubt_all_tables();
+    }
+
+    fn start_of(&self, epoch: u64) -> input::Position {
+        epoch.saturating_add(self.restores.epochs).min(u16::MAX.into()) << input::POSITION_BITS
+    }
+
+    /// What is recalled must come after every job of the lost history, or those would not seem to hold a withdrawn file.
+    pub(crate) fn recover_in(&mut self, epoch: u64, change: RecoveryChange) -> Verdict {
+        if self.position < self.start_of(epoch) {
+            self.begin_epoch(epoch);
+            self.position += 1;
+        }
+        self.recover(change)
     }
 
     /// Each is taken back once, so that a box that returns late does not overrule what an operator has done since.

@@ -163,6 +163,7 @@ impl State {
             Command::Restore(step) => self.take_restore_step(step),
             Command::Backdate(backdating) => self.backdate(backdating),
             Command::Recovery(change) => self.recover(change),
+            Command::HandIn { epoch, change } => self.recover_in(epoch, change),
             Command::AsOf { seen, change, asked_at } => {
                 self.check_not_overtaken(seen, &change)?;
                 self.in_its_turn(asked_at, *change, Self::execute)

@@ -1,5 +1,6 @@
 //! After a restore or a forced recovery, the log cannot know what it has lost of a table: files, withdrawals, a definition,
-//! or the SQL of a schedule over it. So nothing that reads the table is final or current until an operator confirms it.
+//! or the SQL of a schedule over it. So until an operator confirms it, nothing that reads the table is final or current, and
+//! neither its input nor its results expire.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,6 +9,7 @@ use xorcast_input::{Intake, Position, Route, Rule};
 use xorcast_model::Window;
 
 use crate::ranges::{ALL_TIME, Extent};
+use crate::result_tables::results_table;
 use crate::{Job, Refusal, State, schedule_behind};
 
 /// By name, so that a table which is made again stays among them.
@@ -37,6 +39,10 @@ impl State {
     /// Those among these tables, or behind them if they are results.
     pub fn unconfirmed_behind<'a>(&self, tables: impl IntoIterator<Item = &'a String>) -> BTreeSet<String> {
         let Some(unconfirmed) = &self.unconfirmed else { return BTreeSet::new() };
+        self.tables_behind(tables).into_iter().filter(|table| unconfirmed.contains_key(table)).collect()
+    }
+
+    fn tables_behind<'a>(&self, tables: impl IntoIterator<Item = &'a String>) -> BTreeSet<String> {
         let (mut ahead, mut seen) = (Vec::from_iter(tables.into_iter().cloned()), BTreeSet::new());
         while let Some(table) = ahead.pop() {
             let series = schedule_behind(&table).and_then(|name| self.series.get(name));
@@ -44,7 +50,6 @@ impl State {
                 ahead.extend(series.into_iter().flat_map(|it| it.tables.iter().cloned()));
             }
         }
-        seen.retain(|table| unconfirmed.contains_key(table));
         seen
     }
 
@@ -56,6 +61,20 @@ impl State {
     /// Whether what the job read may not be what its windows had last.
     pub fn reads_unconfirmed(&self, job: &Job) -> bool {
         !self.unconfirmed_behind(job.pin.tables.keys()).is_empty()
+    }
+
+    /// Whether a lost history may have lifted the schedule's limit on what it keeps. One whose tables have gone waits for
+    /// all that are unconfirmed.
+    pub(crate) fn is_keep_unconfirmed(&self, schedule: &str) -> bool {
+        let Some(unconfirmed) = &self.unconfirmed else { return false };
+        let behind = self.tables_behind([&results_table(schedule)]);
+        behind.iter().any(|it| unconfirmed.contains_key(it))
+            || behind.iter().all(|it| self.input.table_id(it).is_none())
+    }
+
+    /// Those whose retention a lost history may have made longer.
+    pub(crate) fn tables_of_unconfirmed_retention(&self) -> impl Iterator<Item = &String> {
+        self.unconfirmed.iter().flat_map(|it| it.keys()).filter(|_| self.rules().has(Rule::OrderedRecovery))
     }
 
     pub fn holds_spools(&self, table: &str) -> bool {
@@ -89,8 +108,12 @@ impl State {
     /// An operator has altered the table, or a box has handed in that a lost history did.
     pub(crate) fn hold_spools_if_unconfirmed(&mut self, table: &str) {
         let Some(own) = self.unconfirmed.as_mut().and_then(|it| it.get_mut(table)) else { return };
-        let kept = self.input.kept_windows(table, ALL_TIME);
-        let fed = BTreeSet::from_iter(kept.filter(|&window| self.input.window(table, window).changed_at > own.since));
+        // A withdrawal changes a window too, and reads no file.
+        let fed_at = |window| match self.input.rules().has(Rule::OrderedRecovery) {
+            true => self.input.grew_at(table, window),
+            false => self.input.window(table, window).changed_at,
+        };
+        let fed = BTreeSet::from_iter(self.input.kept_windows(table, ALL_TIME).filter(|&it| fed_at(it) > own.since));
         own.holds_spools = true;
         own.read_before_alteration = fed.first().copied().zip(fed.last().copied());
     }

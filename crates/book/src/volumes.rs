@@ -92,7 +92,7 @@ impl State {
         };
         let limited =
             self.schedules.iter().filter_map(|(name, it)| Some((name, it.schedule.keep_s?, it.schedule.window_s)));
-        limited.filter_map(due).collect()
+        limited.filter(|it| !self.is_keep_unconfirmed(it.0)).filter_map(due).collect()
     }
 
     /// The first of a schedule's windows whose result a running job reads.
@@ -170,7 +170,8 @@ impl State {
 
     /// It stops at a window that is running or being read, and after a thousand.
     pub(crate) fn expire_results(&mut self, name: &str, before: Window) -> Verdict {
-        let Some(of) = self.schedules.get(name).filter(|it| it.schedule.keep_s.is_some()) else {
+        let is_held = self.rules().has(Rule::OrderedRecovery) && self.is_keep_unconfirmed(name);
+        let Some(of) = self.schedules.get(name).filter(|it| it.schedule.keep_s.is_some() && !is_held) else {
             return changed(false);
         };
         let (series, from) = (self.series[&of.name].clone(), self.kept_from(name));

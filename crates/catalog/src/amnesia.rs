@@ -6,9 +6,10 @@ use std::sync::{OnceLock, Weak};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use xorcast_log::Leadership;
-use xorcast_model::{Digest, NodeId, cbor, wire};
+use xorcast_model::{Digest, NodeId, wire};
 
-use crate::{Command, RecoveryChange, Rule, Rules};
+use crate::leadership::hand_in;
+use crate::{RecoveryChange, Rule, Rules};
 
 /// Gives the grid's time in Unix milliseconds.
 pub type GridClock = dyn Fn() -> BoxFuture<'static, i64> + Send + Sync;
@@ -41,7 +42,7 @@ impl Amnesia {
         if 2 * remembering <= context.boxes().len()
             && let Some(change) = self.distrust(leadership, Digest::of(&wire::encode(&("IDs", epoch))), true).await
         {
-            leadership.record(cbor::encode(&Command::Recovery(change))).await?;
+            leadership.record(hand_in(leadership, change)).await?;
         }
         Ok(())
     }

@@ -71,7 +71,7 @@ impl Leadership {
     }
 
     pub(crate) async fn record(&self, change: RecoveryChange) -> Result<Applied> {
-        let command = cbor::encode(&Command::Recovery(change));
+        let command = hand_in(&self.log, change);
         loop {
             let verdict: Verdict = cbor::decode(&self.log.record(command.clone()).await?)?;
             match needed_for(&verdict) {
@@ -90,4 +90,8 @@ impl Leadership {
     pub async fn have_all_witnessed(&self, jobs: Vec<String>) -> Result<()> {
         Ok(self.log.have_witnessed(jobs).await?)
     }
+}
+
+pub(crate) fn hand_in(log: &xorcast_log::Leadership, change: RecoveryChange) -> bytes::Bytes {
+    cbor::encode(&change.handed_in(log.epoch(), crate::Rules::of(log.cluster_version())))
 }

@@ -511,6 +511,11 @@ impl Input {
         self.window(table, window).changed_at > position && self.data(table).is_some_and(|it| !it.is_loaded(window))
     }
 
+    /// When a window last got a new file with rows.
+    pub fn grew_at(&self, table: &str, window: Window) -> Position {
+        self.data(table).and_then(|data| data.windows.get(&window)).map_or(0, |facts| facts.grew_at)
+    }
+
     fn heirs(&self) -> Vec<String> {
         self.names_where(|data| !data.table.is_lookup).into_iter().chain(self.legacies.keys().cloned()).collect()
     }

@@ -264,10 +264,12 @@ impl Play {
         let kept = self.past[(self.past.len() - 1).saturating_sub(lost_steps).max(self.recovered_at)].clone();
         let lost = std::mem::replace(&mut self.log, kept);
         (self.recovered_at, self.epoch) = (self.past.len(), self.epoch + 1);
-        self.log.states().for_each(|state| state.begin_epoch(self.epoch));
         for change in self.handed_in(&lost.state, shuffle) {
-            self.apply(Command::Recovery(change)).map_err(|refusal| (Kind::Answer, refusal.to_string()))?;
+            let command = change.handed_in(self.epoch, self.log.state.rules());
+            self.apply(command).map_err(|refusal| (Kind::Answer, refusal.to_string()))?;
         }
+        // The log tells the state only when the recovery has ended.
+        self.log.states().for_each(|state| state.begin_epoch(self.epoch));
         // What boxes have handed in must hold though the operator confirms at once.
         for table in self.log.state.unconfirmed_tables().into_keys() {
             let word = book::RestoreStep::Confirm(book::Confirmation::Table(table), Stamp::default());

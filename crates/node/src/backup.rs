@@ -40,9 +40,14 @@ impl Node {
         Ok(timeout(TURN_WAIT_MAX, self.until_quiet(&lead, needed)).await.is_ok())
     }
 
-    /// A sealed [`Snapshot`], with all that was committed before the call.
-    pub async fn backup_snapshot(&self, who: &str) -> Result<Bytes> {
+    /// A sealed [`Snapshot`], with all that was committed before the call. The operator's program finds the objects in it,
+    /// and would miss those of a cluster version that it does not know.
+    pub async fn backup_snapshot(&self, who: &str, knows_version: u32) -> Result<Bytes> {
         let (terms, lead) = (self.backup_terms().await?, self.leading().await?);
+        let version = terms.cluster_version;
+        if knows_version < version {
+            return Err(Error::invalid("this program is too old to back this grid up. Install the grid's release"));
+        }
         let mut unheard = Vec::from_iter(self.link.grid().nodes());
         let answers = self.streams().hand_over(unheard.clone(), xorcast_stream::HandOver::GoOn).await;
         unheard.retain(|id| !answers.contains_key(id));
@@ -50,7 +55,8 @@ impl Node {
         lead.propose(Command::Note { what: "read the catalog for a backup".into(), by: self.stamp(who) }).await?;
         let unix_ms = self.best_unix_ms();
         let copy = move |state: &State| cbor::encode(&state.without_holders(&unheard, unix_ms));
-        Ok(lead.study(move |state| seal(&Snapshot { terms, state: copy(state) })).await)
+        let sealed = lead.study(move |state| seal(&Snapshot { terms, state: copy(state) })).await;
+        (lead.cluster_version() == version).then_some(sealed).ok_or_else(|| Error::unavailable("it was just finalized"))
     }
 
     /// A sealed [`Content`].

@@ -314,3 +314,47 @@ fn a_write_off_outdates_no_final_result_but_later_rows_do() {
     apply(&mut state, [add(file(0, 2))]);
     assert!(state.job("s@w").unwrap().since_pin.is_outdated);
 }
+
+fn hand_in(state: &mut State, command: Command) {
+    let Command::Recovery(change) = command else { unreachable!() };
+    state.apply(change.handed_in(1, state.rules())).unwrap();
+}
+
+#[test]
+fn a_result_of_the_lost_history_stays_void_if_the_log_has_the_file_that_was_withdrawn_from_it() {
+    let mut state = after([add(file(0, 1)), receipt(1)]);
+    let mut lost = state.clone();
+    apply(&mut lost, (0..20).map(|_| Command::Note { what: String::new(), by: Stamp::default() }));
+    run(&mut lost, scheduled("s@w"));
+    let restore = RecoveryChange::Restore { committed: vec![lost.job("s@w").unwrap()], started: Vec::new() };
+    hand_in(&mut state, recalled(&mut lost, withdraw(1)));
+    hand_in(&mut state, Command::Recovery(restore.clone()));
+    state.begin_epoch(1);
+    apply(&mut state, [confirm_all()]);
+    assert!(state.job("s@w").unwrap().since_pin.has_withdrawn_input);
+    hand_in(&mut state, Command::Recovery(restore));
+    assert!(state.unconfirmed_tables().is_empty(), "a box that is late begins no epoch");
+}
+
+#[test]
+fn a_recalled_withdrawal_is_no_file_that_came_before_a_recalled_alteration() {
+    let mut state = after([add(file(0, 1)), receipt(1)]);
+    let (mut lost, id) = (state.clone(), state.input().table_id(TABLE).unwrap());
+    let (traits, by) = (Traits { window_s: 900, ..Traits::default() }, Stamp::default());
+    let (name, from, to, statement) = (TABLE.into(), TABLE.into(), "wider".into(), String::new());
+    hand_in(&mut state, recalled(&mut lost, withdraw(1)));
+    let alter = InputCommand::AlterTable { name, id, from, to, traits, statement, by };
+    hand_in(&mut state, recalled(&mut lost, alter.into()));
+    assert!(state.holds_spools(TABLE));
+    assert_eq!(state.apply(confirm_all()), Ok(Applied::Changed));
+}
+
+#[test]
+fn no_input_and_no_lookup_version_expires_while_its_table_is_unconfirmed() {
+    let mut state = after([add(file(0, 1)), create("names", true), load_names(2), load_names(3)]);
+    state.begin_epoch(1);
+    apply(&mut state, [expire(1 << 40), expire(1 << 41)]);
+    assert_eq!(state.objects().count(), 3);
+    apply(&mut state, [confirm_all(), expire(1 << 41)]);
+    assert_eq!(state.objects().count(), 1);
+}

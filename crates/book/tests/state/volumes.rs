@@ -148,3 +148,20 @@ fn a_query_lacks_the_results_that_were_written_off_until_they_are_back() {
         assert_eq!(query(&state, nth(0)..nth(4)).unreadable, windows.iter().copied().map(nth).collect());
     }
 }
+
+#[test]
+fn no_result_expires_while_a_table_behind_it_is_unconfirmed() {
+    let mut state = with_results(2);
+    let Command::Schedules(mut change) = load(nth(0)) else { unreachable!() };
+    let ScheduleChange::Set { schedule, .. } = &mut change else { unreachable!() };
+    schedule.keep_s = Some(1_800);
+    apply(&mut state, [Command::Schedules(change)]);
+    state.begin_epoch(1);
+    let expire = Command::ExpireResults { schedule: "load".into(), before: nth(2) };
+    apply(&mut state, [expire.clone()]);
+    assert_eq!((listed(&state), state.due_to_expire(9_000_000).len()), (vec![100, 101], 0));
+    apply(&mut state, [Command::Restore(RestoreStep::Confirm(Confirmation::All, Stamp::default()))]);
+    assert_eq!(state.due_to_expire(9_000_000).len(), 1);
+    apply(&mut state, [expire]);
+    assert!(listed(&state).is_empty());
+}

@@ -17,6 +17,8 @@ use crate::{Error, Result};
 /// The largest object, with its framing.
 const OBJECT_BODY_BYTES_MAX: usize = 49 << 20;
 const BODY_BYTES_MAX: usize = 1 << 20;
+/// No program up to 0.8.0 says what it knows when it takes a backup. A restore does without what the older ones leave out.
+const LAST_UNSTATED_VERSION: u32 = 3;
 
 /// Bounds the memory that objects take on their way through this box.
 static TURNS: Semaphore = Semaphore::const_new(2);
@@ -42,8 +44,8 @@ struct TurnParams {
 }
 
 #[derive(Deserialize, JsonSchema)]
-struct StepParams {
-    /// The last cluster version that the restoring program knows.
+struct ProgramParams {
+    /// The last cluster version that the operator's program knows.
     knows_version: Option<u32>,
 }
 
@@ -75,8 +77,15 @@ async fn turn(State(api): State<Api>, Params(params): Params<TurnParams>) -> Res
     api.node.backup_turn(params.bytes).await.map(Json)
 }
 
-async fn catalog(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Result<Response> {
-    api.node.backup_snapshot(&caller.0).await.map(Bytes::into_response)
+async fn catalog(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Params(params): Params<ProgramParams>,
+) -> Result<Response> {
+    api.node
+        .backup_snapshot(&caller.0, params.knows_version.unwrap_or(LAST_UNSTATED_VERSION))
+        .await
+        .map(Bytes::into_response)
 }
 
 async fn object(State(api): State<Api>, body: Body) -> Result<Response> {
@@ -97,7 +106,7 @@ async fn check(State(api): State<Api>, body: Body) -> Result<Json<bool>> {
 async fn step(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
-    Params(params): Params<StepParams>,
+    Params(params): Params<ProgramParams>,
     body: Body,
 ) -> Result<Json<bool>> {
     // It rewrites the catalog, and would drop what it does not know.

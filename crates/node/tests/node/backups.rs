@@ -68,7 +68,7 @@ impl Remote for Operator<'_> {
     }
 
     async fn snapshot(&self) -> Result<Snapshot> {
-        let sealed = self.0.leader().backup_snapshot("ops").await.map_err(failed)?;
+        let sealed = self.0.leader().backup_snapshot("ops", u32::MAX).await.map_err(failed)?;
         self.stall().await;
         Ok(open(&sealed).unwrap())
     }
@@ -382,4 +382,12 @@ async fn a_restored_lookup_table_is_neither_read_as_final_nor_merged_into() {
     assert!(refusal.message.contains("confirm --table names"), "{refusal}");
     let gaps = new.state().await.gaps(&["names".into(), "latest.s".into()].into(), &[window(-1)].into());
     assert!(gaps.doubted_tables.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_program_that_does_not_know_the_cluster_version_gets_no_snapshot() {
+    let site = Site::empty(Grid::uniform(1, 3), Instant::now()).await;
+    let version = site.leader().backup_terms().await.unwrap().cluster_version;
+    assert!(site.leader().backup_snapshot("ops", version - 1).await.unwrap_err().message.contains("too old"));
+    site.leader().backup_snapshot("ops", version).await.unwrap();
 }

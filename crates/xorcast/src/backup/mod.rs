@@ -116,6 +116,7 @@ pub async fn backup(args: BackupArgs) -> Result<()> {
     let (remote, key) =
         (BackupClient::new(args.cluster.client()?, None), args.key_file.as_deref().map(read_key).transpose()?);
     let place = Encrypting { store: Place::create(&args.to)?, key };
+    place.claim().await.map_err(with_exit_code)?;
     let options = TakeOptions { with_input: args.with_input, trusts_store: args.quick, accepts_loss: args.accept_loss };
     let Taken { point, objects, new_objects, new_bytes, catalog_bytes, mended_objects, lost } =
         xorcast_backup::take(&place, &remote, options).await.map_err(with_exit_code)?;

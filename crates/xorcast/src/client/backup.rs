@@ -167,12 +167,11 @@ impl Remote for BackupClient {
     }
 
     async fn snapshot(&self) -> backup::Result<Snapshot> {
-        opened(self.ask_leader(Method::POST, "/v1/backup/catalog", Bytes::new()).await?)
+        opened(self.ask_leader(Method::POST, &with_known_version("/v1/backup/catalog"), Bytes::new()).await?)
     }
 
     async fn step(&self, step: RestoreStep) -> backup::Result<bool> {
-        let path = format!("/v1/restore/step?knows_version={}", xorcast_node::Release::own().cluster_versions.end());
-        Ok(self.ask_leader(Method::PUT, &path, seal(&step)).await? == "true")
+        Ok(self.ask_leader(Method::PUT, &with_known_version("/v1/restore/step"), seal(&step)).await? == "true")
     }
 
     async fn fetch(&self, grid: &Grid, boxes: &[NodeId], object: &Object) -> backup::Result<Bytes> {
@@ -190,6 +189,10 @@ impl Remote for BackupClient {
             }
         }
     }
+}
+
+fn with_known_version(path: &str) -> String {
+    format!("{path}?knows_version={}", xorcast_node::Release::own().cluster_versions.end())
 }
 
 /// Once one wait has run out, there are no more.
