@@ -21,6 +21,14 @@ pub struct Forecasts {
     pub reads: BTreeMap<String, Reading>,
 }
 
+/// Some windows of a table, as a job read them.
+pub(crate) struct Read {
+    pub table: String,
+    pub reading: Reading,
+    pub windows: BTreeSet<Window>,
+    pub is_forecast: bool,
+}
+
 impl Forecasts {
     fn seconds(&self) -> i64 {
         self.range.end.start_unix_s - self.range.start.start_unix_s
@@ -63,13 +71,32 @@ impl State {
         Ok(())
     }
 
+    /// All that a job read of tables of readings, with its forecasts.
+    pub(crate) fn all_read_by(&self, job: &Job) -> impl Iterator<Item = Read> {
+        let own = job.pin.reads.iter().map(|(table, &reading)| Read {
+            table: table.clone(),
+            reading,
+            windows: self.windows_of(job, table),
+            is_forecast: false,
+        });
+        own.chain(self.forecasts_read_by(job))
+    }
+
+    fn forecasts_read_by(&self, job: &Job) -> impl Iterator<Item = Read> {
+        job.pin.forecasts.iter().flat_map(move |it| {
+            it.reads.iter().map(move |(table, &reading)| Read {
+                table: table.clone(),
+                reading,
+                windows: self.forecast_windows(table, &it.range),
+                is_forecast: true,
+            })
+        })
+    }
+
     /// That does outdate it.
     pub(crate) fn holds_withdrawn_forecast(&self, job: &Job) -> bool {
-        job.pin.forecasts.iter().any(|forecasts| {
-            forecasts.reads.iter().any(|(table, reading)| {
-                let windows = self.forecast_windows(table, &forecasts.range);
-                self.input.since_pin(table, reading, &windows, job.pin.gaps.left_out_of(table)).has_withdrawn_input
-            })
+        self.forecasts_read_by(job).any(|Read { table, reading, windows, .. }| {
+            self.input.since_pin(&table, &reading, &windows, job.pin.gaps.left_out_of(&table)).has_withdrawn_input
         })
     }
 

@@ -85,6 +85,7 @@ impl State {
             has_withdrawn_input: known.has_withdrawn_input,
             has_revised_input: known.has_revised_input && is_void,
             is_void,
+            has_uncounted_rows: None,
         };
         if carried != SincePin::default() {
             job.pin.carried = Some(carried);

@@ -232,7 +232,7 @@ pub struct Pin {
     /// The sources that [`xorcast_input::NO_BOX`] stands for in `given_up`, unless that is from the results that it read.
     #[n(12)]
     pub given_up_without_box: Option<BTreeSet<String>>,
-    /// For a query, which has no `given_up`: a window that lacks rows which were written off. Version 1 does not say.
+    /// For a query: a window that lacks rows which were written off. Version 1 does not say.
     #[n(13)]
     pub written_off: Option<Window>,
     /// One of several windows that it reads has expired, be it filled again. `set_aside_rows` is then not known.
@@ -241,6 +241,9 @@ pub struct Pin {
     /// They count in `tables`, and not in `reads`.
     #[n(24)]
     pub forecasts: Option<Box<crate::Forecasts>>,
+    /// When it came back in a forced recovery, the log had other readings than it read. From cluster version 4 on.
+    #[n(25)]
+    pub has_lost_readings: Option<bool>,
 }
 
 /// Outputs never change, so a job pins only which results it reads.
@@ -273,6 +276,15 @@ pub struct SincePin {
     /// lost its successor in a forced recovery.
     #[n(4)]
     pub is_void: bool,
+    /// A forced recovery lost rows that it read or lacks, so `later_rows` may be too low. From cluster version 4 on.
+    #[n(5)]
+    pub has_uncounted_rows: Option<bool>,
+}
+
+impl SincePin {
+    pub fn known_later_rows(&self) -> Option<u64> {
+        self.has_uncounted_rows.is_none().then_some(self.later_rows)
+    }
 }
 
 impl Pin {

@@ -64,6 +64,11 @@ impl State {
         job.slot().and_then(revision) == Some(&job.revision)
     }
 
+    /// See [`crate::SincePin::has_uncounted_rows`].
+    pub(crate) fn uncounted(&self, has_any: bool) -> Option<bool> {
+        (has_any && self.rules().has(xorcast_input::Rule::OrderedRecovery)).then_some(true)
+    }
+
     /// They come in any order, and the last holds.
     pub(crate) fn recall_outdated(&mut self, mut lost: OutdatedResults) {
         let (name, known) = (lost.schedule.clone(), &mut self.last_changes.get_or_insert_default().outdated_results);

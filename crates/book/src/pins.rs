@@ -218,7 +218,7 @@ impl State {
         let read = self.windows_read(table, windows, range.as_ref().filter(|_| !is_query_id(id)));
         let reading = self.input.read(table, &read, pin.gaps.left_out_of(table), self.position)?;
         pin.gaps.missing_boxes.extend(submission.leave_out_files.get(table).into_iter().flatten().map(|it| it.node));
-        for &window in read.iter().filter(|_| !is_query_id(id)) {
+        for &window in read.iter().filter(|_| !is_query_id(id) || self.rules().has(Rule::PinnedDoubts)) {
             pin.given_up.extend(self.input.given_up(table, window));
             if pin.given_up.contains(&xorcast_input::NO_BOX) {
                 let boxless = self.input.given_up_sources(table, window).into_iter().filter(|it| it.1.is_none());

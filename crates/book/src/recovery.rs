@@ -8,10 +8,12 @@ use xorcast_model::{Digest, JobError, Window};
 
 use crate::changes::Review;
 use crate::command::{Verdict, changed};
-use crate::result_tables::results_table;
+use crate::forecasts::Read;
+use crate::result_tables::{results_table, was_result};
+use crate::series::HeldSlot;
 use crate::{
     Command, Failed, Gaps, Job, JobState, Pin, PinnedResults, RecoveryChange, RestoreStep, ScheduleChange, State,
-    Submission, Volume, revision_of, schedule_behind, window_after,
+    Submission, Volume, revision_of, schedule_behind, scheduled_id, window_after,
 };
 
 const LOST: &str = "a forced recovery lost this job. It may have given an output, so its ID is not used again";
@@ -235,12 +237,11 @@ impl State {
             return Touched::new();
         }
         let mut touched = Touched::new();
-        for (table, pinned) in job.pin.reads.clone() {
-            let windows = self.windows_of(job, &table);
+        let read = self.all_read_by(job).filter(|it| !it.is_forecast || self.rules().has(Rule::OrderedRecovery));
+        for Read { table, reading: mut pinned, windows, is_forecast } in Vec::from_iter(read) {
             let now = self.input.read(&table, &windows, job.pin.gaps.left_out_of(&table), self.position).ok();
-            let mut pinned = pinned;
             // One that came without an ID and a digest can be compared only by its totals.
-            if let Some(now) = now.filter(|_| pinned.table == 0) {
+            if let Some(now) = now.filter(|_| pinned.table == 0 && !is_forecast) {
                 let read = if now.read.totals == pinned.read.totals { now.read } else { pinned.read };
                 pinned = Reading { table: now.table, read, ..pinned };
                 job.pin.reads.insert(table.clone(), pinned);
@@ -250,7 +251,9 @@ impl State {
             // Its files may have come again before it did, and even expired. This log then does not know that it holds them.
             let may_be_later = |it: WindowState| it.changed_at > pinned.position || it.is_expired;
             let has_later_files = || windows.iter().any(|&it| may_be_later(self.input.window(&table, it)));
-            if job.schedule.is_some() && (!is_current || self.has_lost_revision_after(job)) {
+            job.pin.has_lost_readings = job.pin.has_lost_readings.or(self.uncounted(!is_current && !is_forecast));
+            // Nobody owes a forecast, so no window waits for one.
+            if job.schedule.is_some() && !is_forecast && (!is_current || self.has_lost_revision_after(job)) {
                 touched.extend(self.input.lose(&table, &windows, Some(pinned.position), self.position));
             } else if !is_current || has_later_files() {
                 self.input.note_lost_pin(&table, &windows, pinned.position);
@@ -296,6 +299,24 @@ impl State {
             })
         };
         self.may_lack_results() && self.has_lost_revision_after(job) && job.pin.results.iter().any(has_lost)
+    }
+
+    /// Whether a lost history may have given this window a result before any that the log has.
+    pub(crate) fn may_have_lost_first_result(&self, name: &str, window: Window, slot: &HeldSlot) -> bool {
+        let revisions = slot.jobs.iter().map(|it| it.0);
+        // Only a lost job, or a restore, makes a window skip a revision.
+        let mut skips = [0].into_iter().chain(revisions).zip(slot.jobs.iter()).filter(|(last, it)| it.0 > last + 1);
+        let is_retired = |revision| {
+            let job = self.jobs.get(&scheduled_id(name, window, revision));
+            job.is_some_and(|it| matches!(&it.state, JobState::Failed(it) if it.error == JobError::Query(LOST.into())))
+        };
+        let own = || window..window_after(window, self.series[name].window_s.into());
+        self.rules().has(Rule::OrderedRecovery)
+            && skips.any(|(last, &(next, _))| {
+                let mut earlier = slot.jobs.iter().take_while(|it| it.0 <= last).map(|it| self.jobs.at(it.1));
+                (is_retired(last + 1) || is_retired(next - 1) || self.overlaps_unknown_time(&own()))
+                    && !earlier.any(|it| was_result(&it))
+            })
     }
 
     /// Takes the ID with a job that no one can submit again.

@@ -180,8 +180,12 @@ impl State {
             steps(own.clone(), self.input.window_s(table)).all(|it| self.input.wholeness(table, it, true).is_whole())
                 && readings().any(was_sent_again)
         };
-        self.restores.unknown_times.iter().any(|it| own.start <= it.end && it.start < own.end)
+        self.overlaps_unknown_time(own)
             && readings().any(|table| !has_rows(table) && !is_vouched_for(table) && !is_excused(table))
+    }
+
+    pub(crate) fn overlaps_unknown_time(&self, own: &Range<Window>) -> bool {
+        self.restores.unknown_times.iter().any(|it| own.start <= it.end && it.start < own.end)
     }
 
     pub fn restored_unix_s(&self) -> Option<i64> {

@@ -25,6 +25,11 @@ pub fn results_definition(table: &str, columns: &[String]) -> String {
     format!("CREATE TABLE \"{table}\" ({}) WITH (time_column = 'window_start')", columns.join(", "))
 }
 
+/// If no earlier job was.
+pub(crate) fn was_result(job: &Job) -> bool {
+    job.output().is_some() && replaces(job, None)
+}
+
 /// A window that has a result.
 pub(crate) struct Given {
     pub window: Window,
@@ -69,7 +74,12 @@ impl State {
                 }
             };
             let is_first = table.starts_with(FIRST_PREFIX);
-            slots.rev().filter(|(_, slot)| slot.result.is_some()).map(move |(window, slot)| Given {
+            let first_of = schedule_behind(table).filter(|_| is_first).map(str::to_owned);
+            let has_result = move |(window, slot): &(Window, HeldSlot)| {
+                slot.result.is_some()
+                    && first_of.as_ref().is_none_or(|name| !self.may_have_lost_first_result(name, *window, slot))
+            };
+            slots.rev().filter(has_result).map(move |(window, slot)| Given {
                 window,
                 first: is_first.then(|| self.first_result(&slot)).flatten(),
                 // Only its last result can have settled.
@@ -84,7 +94,6 @@ impl State {
     /// `None` if that is still the window's result.
     fn first_result(&self, slot: &HeldSlot) -> Option<Summary> {
         let earlier = slot.jobs.iter().take_while(|it| slot.result.as_ref().is_some_and(|last| it.0 < last.revision));
-        let was_result = |job: &Job| job.output().is_some() && replaces(job, None);
         earlier.map(|it| self.jobs.at(it.1)).find(|job| was_result(job)).map(|job| Summary::of(&job))
     }
 

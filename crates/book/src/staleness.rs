@@ -13,6 +13,7 @@ use crate::{Job, PinnedResults, SincePin, State};
 impl SincePin {
     fn add(&mut self, other: Self) {
         self.later_rows = self.later_rows.saturating_add(other.later_rows);
+        self.has_uncounted_rows = self.has_uncounted_rows.or(other.has_uncounted_rows);
         self.has_withdrawn_input |= other.has_withdrawn_input;
         self.has_revised_input |= other.has_revised_input;
         self.is_void |= other.is_void || other.has_withdrawn_input;
@@ -74,7 +75,8 @@ impl State {
         let results = readers.flat_map(|it| it.unsettled_in(ALL_TIME)).filter_map(|(_, slot)| {
             let mut job = self.jobs.at(slot.result.as_ref()?.position).into_owned();
             let since = self.since_reading(&job, table, job.pin.reads.get(table)?);
-            let lasting = SincePin { is_outdated: true, later_rows: since.later_rows, ..SincePin::default() };
+            let SincePin { later_rows, has_uncounted_rows, .. } = since;
+            let lasting = SincePin { is_outdated: true, later_rows, has_uncounted_rows, ..SincePin::default() };
             job.pin.carried.get_or_insert_default().add(lasting);
             // Withdrawals outlive their table, but say nothing of a result that read no row.
             let is_empty = self.rules().has(Rule::RememberedInput) && job.pin.reads[table].read.totals.rows == 0;
@@ -111,10 +113,13 @@ impl State {
         let later_rows = if is_outdated { since.later_rows } else { 0 };
         let is_void =
             job.schedule.is_some() && !job.is_provisional() && self.input.has_lost_cover(table, pinned, &windows);
+        // Nothing tells new rows from lost ones that have come again.
+        let has_grown = |&window: &_| self.input.grew_at(table, window) > pinned.position;
         SincePin {
             is_outdated,
             is_void,
             later_rows,
+            has_uncounted_rows: job.pin.has_lost_readings.filter(|_| is_outdated && windows.iter().any(has_grown)),
             has_withdrawn_input: since.has_withdrawn_input,
             ..SincePin::default()
         }
@@ -175,6 +180,7 @@ impl<'a> Comparison<'a> {
             is_void: state.may_have_lost_successor(job)
                 || state.has_lost_backfill(job)
                 || state.has_lost_results_below(job),
+            has_uncounted_rows: state.uncounted(state.lacks_lost_input(job)),
             is_outdated: state.lacks_lost_input(job) || !state.backdated_versions(job).is_empty(),
             ..SincePin::default()
         });
@@ -188,7 +194,11 @@ impl<'a> Comparison<'a> {
             let below = beside.position.map(|position| self.at(position)).unwrap_or_default();
             is_revised |= beside.is_revised;
             since.add(match beside.unread_rows {
-                Some(rows) => SincePin { later_rows: rows.saturating_add(below.later_rows), ..SincePin::default() },
+                Some(rows) => SincePin {
+                    later_rows: rows.saturating_add(below.later_rows),
+                    has_uncounted_rows: below.has_uncounted_rows,
+                    ..SincePin::default()
+                },
                 None => {
                     let is_left_behind = is_scheduled && below.is_void && !below.has_withdrawn_input;
                     SincePin { has_revised_input: is_left_behind, is_void: is_left_behind, ..below }

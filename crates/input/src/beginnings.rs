@@ -27,7 +27,7 @@ impl TableData {
         let (final_at, facts) = (self.final_at, self.source_mut(source));
         // Earlier versions did not note it.
         let has_fed = facts.standing == Standing::Feeding || facts.receipts.is_some() || facts.paused_at.is_some();
-        if !has_fed && facts.own_files == 0 {
+        if !has_fed && facts.was_source.is_none() && facts.own_files == 0 {
             facts.beginning = facts.beginning.or(final_at.map(|after| Beginning { after, first: None }));
         }
     }

@@ -356,6 +356,7 @@ impl Input {
         within.extend(held.map(|(window, _)| window));
         let unvouched = owing.map(|(window, owing)| (window, owing.iter().filter_map(|(_, it)| it.via).collect()));
         within.extend(data.windows_in_debt(range.clone()));
+        within.extend(data.windows_of_lost_loads(range.clone()).filter(|&it| !data.is_expired(it)));
         let unloaded = self.fed_by_loads(table).and_then(|data| data.first_gap(range.clone()));
         Ok(WindowsNeeded { within, spilling: spilling.map(|(&window, _)| window).collect(), unvouched, unloaded })
     }

@@ -109,6 +109,25 @@ impl TableData {
         self.coverage.iter().flat_map(move |it| it.given_up(window)).chain(self.older_given_up_loaders(window))
     }
 
+    /// For each word that gave up loads, a window of it in a range. It may have no record, and a query must still name the loss.
+    pub fn windows_of_lost_loads(&self, range: Range<Window>) -> impl Iterator<Item = Window> {
+        let range = self.first_window_from(range.start)..range.end;
+        let first = move |coverage: &Coverage, lost: &Times, is_gap| {
+            let mut times = Times::from_iter(lost.within(range.clone()));
+            if is_gap {
+                times.take_out(coverage.loaded.within(range.clone()).chain(coverage.stated.within(range.clone())));
+            }
+            times.first().map(|it| it.start)
+        };
+        let words = self.coverage.iter().flat_map(|it| {
+            it.lost
+                .values()
+                .map(move |lost| (it, lost, true))
+                .chain(it.debts.iter().map(move |debt| (it, &debt.lost, false)))
+        });
+        words.filter_map(move |(coverage, lost, is_gap)| first(coverage, lost, is_gap))
+    }
+
     /// Whether loads, or an operator in their place, vouch for a window that no source owes.
     pub fn is_covered(&self, window: Window) -> bool {
         self.has_had_loads() && !self.is_owed_receipts() && self.has_word_on_loads(window)

@@ -1,5 +1,6 @@
 //! A loaded file that is withdrawn leaves a debt, since nothing says whether the rows that stay are all. No file pays it by
 //! its name or its size. A later word does: a load that says what it replaces, a stated time, or `declare-lost`.
+//! A payment belongs to the files that made it, and the debt of a withdrawn one takes in all that it paid for.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -16,7 +17,7 @@ use crate::file::FileFacts;
 use crate::shelf::Place;
 use crate::table::TableData;
 use crate::times::{ALL_TIME, Times, common, time_of};
-use crate::{Label, Position, Refusal, Source, Verdict, changed, window_after};
+use crate::{Label, Position, Refusal, Rule, Rules, Source, Verdict, changed, window_after};
 
 const DEBTS_NAMED_MAX: usize = 10;
 const REPLACED_FILES_MAX: usize = 1_024;
@@ -42,6 +43,15 @@ pub(crate) struct Debt {
     /// The same content is listed, in doubt. No load's word holds until an operator has kept that or withdrawn it.
     #[n(7)]
     pub is_back: bool,
+}
+
+/// The files of a load that says what it replaces.
+#[derive(Clone, Copy)]
+pub(crate) struct Payer {
+    /// Some of them are.
+    pub is_new: bool,
+    /// All of them have, for some debt.
+    pub has_paid: bool,
 }
 
 /// A debt, as users are told it.
@@ -166,12 +176,19 @@ impl TableData {
                 if copy.loaded_by.is_none() && copy.live_parts(&self.expiries).next().is_some() {
                     self.edit(*place, |copy, _| copy.loaded_by = Some(source.clone()));
                 }
+                if let Some(paid) = file.paid_for.as_ref().filter(|_| copy.live_parts(&self.expiries).next().is_some())
+                {
+                    self.note_payment(*place, paid);
+                }
                 for part in copy.live_parts(&self.expiries) {
                     match copy.suspicion.is_some() && !copy.kept.contains_key(&part.window) {
                         true => is_back |= copy.content() == file.content(),
                         false => owed.take_out([time_of(part.window, window_s)]),
                     }
                 }
+            }
+            if !owed.is_empty() || windows.is_empty() {
+                owed.add(file.paid_for.iter().flat_map(|it| it.runs()));
             }
             let (sha256, content) = (file.sha256, file.content());
             let name = file.names.last().cloned().unwrap_or_default();
@@ -203,12 +220,24 @@ impl TableData {
         self.touch(owed.runs());
     }
 
-    /// A load of this source has said that it replaces a file. A repeat finds that paid.
-    pub fn pay_for_file(&mut self, source: &Source, text: &str, is_repeat: bool) -> Result<(), Refusal> {
+    pub fn note_payment(&mut self, place: Place, times: &Times) {
+        self.edit(place, |file, _| file.paid_for.get_or_insert_default().add(times.runs()));
+    }
+
+    /// A load of this source has said that it replaces a file. Gives the times that it pays for, of which a repeat has none.
+    pub fn pay_for_file(&mut self, source: &Source, text: &str, payer: Payer, rules: Rules) -> Result<Times, Refusal> {
         let Coverage { debts, replaced, .. } = self.coverage_mut();
         let is_meant = |it: &&Debt| it.source == *source && it.answers_to(text);
+        let paid = Vec::from_iter(replaced.iter().filter(is_meant));
         let why = match debts.iter().filter(is_meant).max_set_by_key(|it| !it.owed.is_empty())[..] {
-            [] if is_repeat && replaced.iter().any(|it| is_meant(&it)) => return Ok(()),
+            _ if payer.has_paid && !paid.is_empty() => return Ok(Times::default()),
+            [] if !payer.is_new && !paid.is_empty() => return Ok(Times::default()),
+            // It may have paid under an earlier version, which did not note that.
+            [debt]
+                if !payer.is_new && paid.iter().any(|it| it.sha256 != debt.sha256) && rules.has(Rule::PinnedDoubts) =>
+            {
+                not_one(text, &[&[debt], &paid[..]].concat())
+            }
             [] if debts.is_empty() => format!(
                 "no window waits for a file in place of {text:?}. If that still counts, run `table withdraw` first. Otherwise \
                  leave out --replaces"
@@ -220,10 +249,11 @@ impl TableData {
                 debt.describe()
             ),
             [debt @ &Debt { sha256, .. }] => {
+                let times = debt.owed.runs().chain(debt.lost.runs()).collect();
                 replaced.drain(..replaced.len().saturating_sub(REPLACED_FILES_MAX - 1));
                 replaced.push(Debt { owed: Times::default(), lost: Times::default(), ..debt.clone() });
                 self.end_debts(|it| (&it.source, it.sha256) == (source, sha256));
-                return Ok(());
+                return Ok(times);
             }
             ref several => not_one(text, several),
         };

@@ -9,7 +9,7 @@ use xorcast_model::NodeId;
 
 use crate::source::Standing;
 use crate::table::TableData;
-use crate::{Folder, Input, Refusal, Rule, Source, Whom};
+use crate::{Folder, Input, Refusal, Rule, Rules, Source, Whom};
 
 /// Among the folders that a box may take, it says that the table's own is one only if it is named too.
 pub const ONLY_ANNOUNCED: &str = ".announced";
@@ -42,8 +42,13 @@ impl TableData {
     }
 
     /// Gives the folders that are sources, with [`ONLY_ANNOUNCED`].
-    pub fn open_announced_spool(&mut self, node: NodeId, folders: &BTreeMap<String, Folder>) -> BTreeSet<String> {
-        self.forget_folders(node, |source| !folders.contains_key(&source.name));
+    pub fn open_announced_spool(
+        &mut self,
+        node: NodeId,
+        folders: &BTreeMap<String, Folder>,
+        rules: Rules,
+    ) -> BTreeSet<String> {
+        self.forget_folders(node, rules, |source| !folders.contains_key(&source.name));
         self.deny(node);
         self.source_mut(&Source::new(node, Source::SPOOL)).denial = None;
         let names = folders.keys().map(String::as_str).chain([Source::SPOOL]);

@@ -100,6 +100,9 @@ pub struct FileFacts {
     /// The source of the load that brought it, or of a withdrawn one for which it counts as a copy. From version 3 on.
     #[n(29)]
     pub loaded_by: Option<Source>,
+    /// The times of the debts that its load has paid. They are owed again if it is withdrawn. From version 4 on.
+    #[n(30)]
+    pub paid_for: Option<Box<crate::times::Times>>,
 }
 
 /// A file that an operator's command is about.

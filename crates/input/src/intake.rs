@@ -435,7 +435,7 @@ impl TableData {
         match intake {
             Intake::OpenSpool { node, folders, holds_files, grid, has_stood_alone, ids } => {
                 let sources = match self.takes_only_announced() {
-                    true => self.open_announced_spool(node, &folders),
+                    true => self.open_announced_spool(node, &folders, rules),
                     false => self.open_spool(node, &folders, holds_files, has_stood_alone, rules)?,
                 };
                 ids.filter(|_| rules.has(Rule::OwedReceipts))

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 use xorcast_model::Digest;
 
+use crate::debts::Payer;
 use crate::first_reading::folders_of;
 use crate::shelf::hint_of_bytes;
 use crate::source::Standing;
@@ -46,12 +47,17 @@ impl TableData {
         let with_rows = deliveries.iter().flat_map(|it| &it.parts).filter(|(_, file)| file.rows > 0);
         let window_s = self.table.window_s;
         self.coverage_mut().loaded.add(with_rows.map(|&(window, _)| time_of(window, window_s)));
+        let notes_payers = !replaced.is_empty() && rules.has(Rule::PinnedDoubts);
+        let files = BTreeSet::from_iter(deliveries.iter().filter(|_| notes_payers).map(|it| it.sha256));
         let is_new = !self.list_loaded(deliveries, rules, now)?.is_empty();
+        let places = Vec::from_iter(files.into_iter().filter_map(|it| self.find(source.as_ref()?, it)));
+        let has_paid = !places.is_empty() && places.iter().all(|&it| self.file_at(it).paid_for.is_some());
         for text in replaced.iter().unique() {
             check_name("a file's name", text)?;
             let source =
                 source.as_ref().ok_or(Refusal::Invalid("only files of one source can replace another".into()))?;
-            self.pay_for_file(source, text, !is_new)?;
+            let paid = self.pay_for_file(source, text, Payer { is_new, has_paid }, rules)?;
+            places.iter().filter(|_| !paid.is_empty()).for_each(|&it| self.note_payment(it, &paid));
         }
         Ok(is_new)
     }

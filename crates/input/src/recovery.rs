@@ -249,6 +249,16 @@ impl TableData {
         }
     }
 
+    /// A key that was added `at` some position may be handed in after withdrawals that followed it.
+    fn suspect_copies_withdrawn_since(&mut self, at: Position, rules: Rules, now: Position) {
+        let recent =
+            self.losses.iter().filter(|(_, it)| it.withdrawn_at > 0 && !was_recovered_between(it.withdrawn_at, at));
+        let files = self.files_in(self.blocks_in(recent.map(|(&window, _)| window), |_| true));
+        let withdrawn =
+            files.filter(|(_, it)| it.progress == Progress::Withdrawn && it.struck_off.values().any(|&it| it > at));
+        Vec::from_iter(withdrawn).iter().for_each(|(place, file)| self.suspect_copies(*place, file, rules, now));
+    }
+
     /// Cautions come in any order. A file whose withdrawal was undone is awaited, since its new listing is lost.
     fn go_by_last_word(&mut self, source: &Source, sha256: Digest, word: (Position, BTreeSet<Window>)) {
         let last = self.amnesia.get_or_insert_default().files.entry((source.holder(), sha256)).or_default();
@@ -445,7 +455,11 @@ impl Input {
                         data.table.definition.clone(),
                         Traits { has_key, counts_equal_files, takes_only_announced, ..Traits::default() },
                     );
+                    let had_key = data.table.has_key;
                     _ = data.alter(created_at, from, definition, traits, at);
+                    if data.table.has_key && !had_key && rules.has(Rule::OrderedRecovery) {
+                        data.suspect_copies_withdrawn_since(at, rules, now);
+                    }
                 }
             }
             Caution::Dismissed { table, files } => {

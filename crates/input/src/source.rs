@@ -188,6 +188,9 @@ pub struct SourceFacts {
     pub was_only_presumed: Option<bool>,
     #[n(26)]
     pub beginning: Option<crate::beginnings::Beginning>,
+    /// A table's own folder was a source, until it turned out to hold others. From version 4 on.
+    #[n(27)]
+    pub was_source: Option<bool>,
 }
 
 impl SourceFacts {
@@ -237,6 +240,7 @@ impl SourceFacts {
             excused_before: None,
             pause: None,
             beginning: None,
+            was_source: None,
             folder: None,
             folders: None,
             paused_at: None,
@@ -354,7 +358,7 @@ impl TableData {
     ) -> Result<BTreeSet<String>, Refusal> {
         let folders = BTreeMap::from_iter(folders.iter().map(|(name, folder)| (Source::new(node, name), folder)));
         self.check_sources(folders.keys())?;
-        self.forget_folders(node, |source| !folders.contains_key(source));
+        self.forget_folders(node, rules, |source| !folders.contains_key(source));
         let mut sources = BTreeSet::new();
         for (source, folder) in &folders {
             let facts = self.source_mut(source);
@@ -384,13 +388,16 @@ impl TableData {
             let own = self.source_mut(&Source::new(node, Source::SPOOL));
             (own.standing, own.is_collector) = (Standing::Feeding, true);
         } else if !matches!(own.standing, Standing::Stopped { .. }) {
+            if own.standing == Standing::Feeding && rules.has(Rule::OrderedRecovery) {
+                own.was_source = Some(true);
+            }
             own.standing = Standing::ABSENT;
         }
         self.source_mut(&Source::new(node, Source::SPOOL)).denial = None;
         Ok(sources)
     }
 
-    pub fn forget_folders(&mut self, node: NodeId, is_gone: impl Fn(&Source) -> bool) {
+    pub fn forget_folders(&mut self, node: NodeId, rules: Rules, is_gone: impl Fn(&Source) -> bool) {
         let is_spent = |facts: &SourceFacts| facts.standing == Standing::Archive && facts.own_files == 0;
         let archives = self.sources_of(Some(node)).filter(|(source, facts)| is_spent(facts) && is_gone(source));
         Vec::from_iter(archives.map(|(source, _)| source.clone())).iter().for_each(|it| _ = self.sources.remove(it));
@@ -401,6 +408,8 @@ impl TableData {
                 boxes.remove(&node);
                 match (boxes.is_empty(), self.sources[&source].own_files) {
                     (true, 0) => _ = self.sources.remove(&source),
+                    // Only an operator's word makes an archive.
+                    (true, _) if rules.has(Rule::OrderedRecovery) => _ = self.sources.remove(&source),
                     (true, _) => self.source_mut(&source).standing = Standing::Archive,
                     (false, _) => {}
                 }

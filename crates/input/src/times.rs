@@ -12,7 +12,7 @@ use crate::window_after;
 pub(crate) const ALL_TIME: Range<Window> = Window::EARLIEST..Window { start_unix_s: i64::MAX };
 
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct Times(RangeSet<Window>);
+pub struct Times(RangeSet<Window>);
 
 pub(crate) fn time_of(window: Window, window_s: u32) -> Range<Window> {
     window..window_after(window, window_s.into())

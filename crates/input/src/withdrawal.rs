@@ -225,16 +225,20 @@ impl TableData {
         self.namesakes_of_unseen(&file)
             .into_iter()
             .for_each(|other| self.suspect(other, NAMED_AS_UNSEEN.into(), rules, now));
-        // Nobody has been told of its copies if the table has a key, or if they have gone and may come again.
-        for (other, equal) in self.equals_of(place, &file, None) {
+        self.suspect_copies(place, &file, rules, now);
+        if self.coverage.is_some() {
+            self.take_back_rows(&file, &self.equals_of(place, &file, file.row_digest), now);
+        }
+    }
+
+    /// Nobody has been told of a withdrawn file's copies if the table has a key, or if they have gone and may come again.
+    pub fn suspect_copies(&mut self, place: Place, file: &FileFacts, rules: Rules, now: Position) {
+        for (other, equal) in self.equals_of(place, file, None) {
             let is_alike = self.table.has_key && (equal.route == Route::Pushed) == (file.route == Route::Pushed);
             let is_live = equal.live_parts(&self.expiries).next().is_some();
             if if is_live { is_alike } else { equal.progress == Progress::Acknowledged } {
                 self.suspect(other, format!("was withdrawn from {}", file.source), rules, now);
             }
-        }
-        if self.coverage.is_some() {
-            self.take_back_rows(&file, &self.equals_of(place, &file, file.row_digest), now);
         }
     }
 

@@ -210,6 +210,7 @@ impl Witness {
         match ask_about(context, entry.leader_id, notes.entry, Way::Gathered).await? {
             Finding::Contained if !notes.is_incomplete => {}
             Finding::Contained | Finding::GivenUp => {
+                raise_leaders_version(context, entry.leader_id).await?;
                 let witnessed = notes.entry.map(|last| Witnessed { first: notes.first_entry.unwrap_or(last), last });
                 context.application.hand_in(context, entry.leader_id, witnessed, &notes.job_ids).await?
             }
@@ -311,4 +312,14 @@ pub async fn ask_about(
         }
     };
     timeout(context.pace.stretch(CALL_TIMEOUT), ask).await.unwrap_or(Err(NoAnswer::TimedOut))
+}
+
+/// A recovery may have given up the entry that raised it, and must take nothing back by the older rules.
+async fn raise_leaders_version(context: &Context, leader: LeaderId) -> Result<(), NoAnswer> {
+    let own = context.cluster_version();
+    let known = context.last_leader.borrow().as_ref().map(|it| (it.applied.leader_id, it.cluster_version));
+    if own == 0 || known.is_some_and(|(id, version)| id == leader && version >= own) {
+        return Ok(());
+    }
+    context.call(leader.node_id, Class::Control, &Request::Upgrade(own)).await
 }

@@ -245,7 +245,7 @@ impl Play {
         );
         let (said, least) = (real.later_rows, jobs.later_rows(model, job));
         ensure!(
-            said >= least && (is_outdated || said == 0),
+            (said >= least || real.known_later_rows().is_none() && self.epoch > 0) && (is_outdated || said == 0),
             Kind::LaterRows,
             "{id} has {said} later rows, not {least}"
         );

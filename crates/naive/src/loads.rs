@@ -61,6 +61,8 @@ struct Twin {
     /// With whether each has been given up.
     debts: BTreeMap<(File, Window), bool>,
     replaced: BTreeSet<File>,
+    /// The windows for which each has paid.
+    paid: BTreeSet<(File, Window)>,
     receipts: BTreeSet<Window>,
     is_collector_excused: bool,
 }
@@ -141,11 +143,13 @@ impl Twin {
             let is_owed = self.debts.keys().any(|it| it.0 == old);
             let is_back = self.is_back(old) || old == file;
             let is_repeat = self.listed.contains_key(&file) && self.replaced.contains(&old);
-            if old.loader != file.loader || if is_owed { is_back } else { !is_repeat } {
+            let has_paid = self.paid.iter().any(|it| it.0 == file) && self.replaced.contains(&old);
+            if old.loader != file.loader || !has_paid && if is_owed { is_back } else { !is_repeat } {
                 return;
+            } else if !has_paid {
+                self.paid.extend(self.debts.extract_if(.., |key, _| key.0 == old).map(|(key, _)| (file, key.1)));
+                self.replaced.insert(old);
             }
-            self.debts.retain(|key, _| key.0 != old);
-            self.replaced.insert(old);
         }
         let was_withdrawn = !self.ever_loaded.insert(file);
         self.listed.entry(file).or_insert(was_withdrawn);
@@ -158,7 +162,8 @@ impl Twin {
         let beside =
             |own: Window| (0..own).rev().take_while(is_empty).chain((own + 1..WINDOWS.end).take_while(is_empty));
         let earlier = self.debts.keys().filter(|it| it.0 == file).map(|it| it.1);
-        let owed = Vec::from_iter(file.windows().flat_map(beside).chain(file.windows()).chain(earlier));
+        let own = || file.windows().chain(self.paid.iter().filter(|it| it.0 == file).map(|it| it.1));
+        let owed = Vec::from_iter(own().flat_map(beside).chain(own()).chain(earlier));
         self.debts.extend(owed.into_iter().map(|window| ((file, window), false)));
     }
 }

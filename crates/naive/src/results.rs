@@ -266,7 +266,6 @@ impl Jobs {
             Read::Results(results) => results.iter().map(|it| self.later_rows(model, it)).sum(),
             Read::Rows { table, without: None, .. }
                 if *table == model.table
-                    && !job.was_restored
                     && read
                         .iter()
                         .all(|it| !it.file.1.has_optional_column || model.live().any(|live| live.from == it.from))

@@ -36,8 +36,8 @@ fn a_left_out_file_is_not_subtracted_from_a_later_table() {
 
 /// The recovery lost both a new key and a later withdrawal, and the withdrawal was handed in first.
 #[test]
-fn known_issue_a_recovery_can_leave_a_copy_of_withdrawn_bytes_out_of_doubt() {
-    assert_eq!(failures([74_012_145]), [Some(Kind::Wholeness)]);
+fn a_recovery_leaves_no_copy_of_withdrawn_bytes_out_of_doubt() {
+    assert_eq!(failures([74_012_145]), [None]);
 }
 
 /// It was filled again without a file that came after its result. That result stays outdated, and `doctor` does not name it.
@@ -95,4 +95,9 @@ fn a_withdrawn_load_is_owed_until_a_later_word() {
     for outcome in ["windows in debt", "whole after a withdrawal"] {
         assert!(counts.iter().filter(|counts| counts[outcome] > 0).count() as u64 > SEEDS / 10, "{outcome}");
     }
+}
+
+#[test]
+fn a_folder_that_goes_and_comes_back_is_neither_new_nor_an_archive() {
+    assert_eq!(failures([78_010_172, 77_020_374]), [None; 2]);
 }

@@ -227,7 +227,7 @@ impl Node {
             input_from: job.pin.range.as_ref().map(|range| range.start.to_string()),
             input_to: job.pin.range.as_ref().map(|range| range.end.to_string()),
             incomplete_results: job.pin.gaps.results.into_iter().map(Into::into).collect(),
-            later_rows: job.since_pin.later_rows,
+            later_rows: job.since_pin.known_later_rows(),
             withdrawn_input: job.since_pin.has_withdrawn_input,
             revised_input: job.since_pin.has_revised_input,
             outdated: job.since_pin.is_outdated,

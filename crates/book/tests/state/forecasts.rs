@@ -75,3 +75,33 @@ fn first_results_are_read_as_they_were_issued_unless_they_are_void() {
     apply(&mut state, [withdraw(nth(0), 1)]);
     assert!(read(&state, "first.load").1);
 }
+
+#[test]
+fn a_restored_result_is_void_once_its_lost_forecast_has_come_again_and_been_withdrawn() {
+    let mut state = with_forecasts(Some(true));
+    let mut lost = state.clone();
+    apply(&mut lost, [push(nth(1), file(0, 20))]);
+    let job = run(&mut lost, "ahead", nth(0));
+    let restore = RecoveryChange::Restore { committed: vec![job.clone()], started: Vec::new() };
+    state.apply(restore.handed_in(1, state.rules())).unwrap();
+    apply(&mut state, [push(nth(1), file(0, 20))]);
+    assert!(!state.job(&job.id).unwrap().since_pin.is_void);
+    apply(&mut state, [withdraw(nth(1), 20)]);
+    assert!(state.job(&job.id).unwrap().since_pin.is_void);
+}
+
+#[test]
+fn a_window_has_no_first_result_while_a_lost_job_may_have_given_it() {
+    let mut state = after(vouched(WINDOW, 1).into_iter().chain([crate::results::set("s", None)]));
+    let mut lost = state.clone();
+    let ids = [1, 2].map(|it| scheduled_id("s", WINDOW, it));
+    ids.iter().for_each(|id| _ = crate::results::run(&mut lost, crate::results::scheduled(id)));
+    let mut firsts_after = |committed: &str, started: &[String]| {
+        let restore =
+            RecoveryChange::Restore { committed: vec![lost.job(committed).unwrap()], started: started.into() };
+        state.apply(restore.handed_in(1, state.rules())).unwrap();
+        Vec::from_iter(state.results_read("first.s", &[WINDOW].into(), None).map(|it| it.1.revision))
+    };
+    assert!(firsts_after(&ids[1], &ids[..1]).is_empty());
+    assert_eq!(firsts_after(&ids[0], &[]), [1], "a box that held it is back");
+}

@@ -80,3 +80,14 @@ fn a_table_owes_nothing_for_the_shorter_windows_of_another() {
     assert!(matches!(query(&[900, 1200, 1500, 1800]), Err(Refusal::Incomplete(_))));
     assert!(matches!(query(&[1200]), Err(Refusal::Incomplete(_))));
 }
+
+#[test]
+fn a_query_names_the_boxes_that_were_given_up() {
+    let (source, by) = (Source::new(NodeId(1), Source::INGEST), Stamp::default());
+    let (whom, window) = (Whom::Source(source.clone()), Some(WINDOW));
+    let announce = Intake::StartFeeding { source, by: by.clone() };
+    let words = [announce, Intake::DeclareLost { whom, window, before: nth(9), by }].map(intake);
+    let mut state = after(vouched(WINDOW, 1).into_iter().chain(words));
+    let query = job(&mut state, Command::Submit(submission(&format!(".sql/{:032}", 0))));
+    assert_eq!(query.pin.given_up, [NodeId(1)].into());
+}

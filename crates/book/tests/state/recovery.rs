@@ -358,3 +358,15 @@ fn no_input_and_no_lookup_version_expires_while_its_table_is_unconfirmed() {
     apply(&mut state, [confirm_all(), expire(1 << 41)]);
     assert_eq!(state.objects().count(), 1);
 }
+
+#[test]
+fn later_rows_are_not_counted_against_rows_that_a_recovery_lost() {
+    let mut state = after([]);
+    let mut lost = after([add(file(0, 1)), add(file(0, 2))]);
+    run(&mut lost, scheduled("s@w"));
+    restore(&mut state, lost.job("s@w"));
+    let later_rows = |state: &State| state.job("s@w").unwrap().since_pin.known_later_rows();
+    assert_eq!(later_rows(&state), Some(0));
+    apply(&mut state, [add(file(0, 3))]);
+    assert_eq!(later_rows(&state), None);
+}

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use xorcast_model::NodeId;
 
-use crate::Source;
 use crate::table::TableData;
+use crate::{Rule, Rules, Source};
 
 impl TableData {
     fn feeders(&self) -> BTreeSet<NodeId> {
@@ -17,9 +17,10 @@ impl TableData {
         self.deniers().filter(|node| 2 * feeders.len() > boxes && !feeders.contains(node)).collect()
     }
 
-    /// A table with spools has heard of every box. One that did not wait for the silent ones must not begin to.
-    pub(super) fn fit_sources(&mut self) {
+    /// Finalizing to version 3 shut new folders out of a table that had not waited for silent boxes. No later version does.
+    pub(super) fn fit_sources(&mut self, rules: Rules) {
         let boxes = self.sources.keys().filter(|it| it.name == Source::SPOOL).count();
-        self.was_fitted_to_announced = Some(self.has_spool() && 2 * self.feeders().len() <= boxes);
+        let has_few_feeders = self.has_spool() && 2 * self.feeders().len() <= boxes;
+        self.was_fitted_to_announced = Some(has_few_feeders && !rules.has(Rule::OrderedRecovery));
     }
 }

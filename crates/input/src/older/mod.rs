@@ -23,7 +23,7 @@ impl Input {
         }
         let is_unfitted = |data: &TableData| data.was_fitted_to_announced.is_none();
         for name in self.names_where(|data| self.rules.has(Rule::DeclaredSources) && is_unfitted(data)) {
-            self.tables[&name].fit_sources();
+            self.tables[&name].fit_sources(self.rules);
             self.tables[&name].note_nameless_looks();
         }
     }

@@ -159,3 +159,12 @@ fn a_named_source_that_loses_its_folder_is_in_doubt_on_that_box() {
         assert_eq!(lacks(&announced(lost.into_iter().chain(sent(via, "@x", 1)))).is_empty(), is_whole);
     }
 }
+
+#[test]
+fn finalizing_past_version_3_shuts_no_collector_out() {
+    let mut state = State::default();
+    state.input.set_rules(Rules::V2);
+    apply(&mut state, [create(TABLE, false), open(0, &[], true), roll_call(&[], &[OTHER, THIRD])]);
+    state.input.set_rules(Rules::V4);
+    assert!(!state.takes_only_announced(TABLE));
+}

@@ -413,3 +413,47 @@ fn excusing_a_collector_gives_up_none_of_its_withdrawn_loads() {
     apply(&mut state, [give_up("1.csv", None)]);
     assert_eq!((in_debt(&state), whole(&state)), (vec![], vec![0]));
 }
+
+#[test]
+fn a_withdrawn_replacement_owes_all_that_it_paid_for_unless_its_copy_stays() {
+    let replaced =
+        [load(vec![loaded(1, &[1, 2, 3])]), withdraw_loaded(1, 1), replacing("1.csv", vec![loaded(2, &[1])])];
+    let mut state = after(replaced.clone());
+    apply(&mut state, [withdraw_loaded(2, 1), replacing("2.csv", vec![loaded(3, &[2])])]);
+    assert!(in_debt(&state).is_empty());
+    apply(&mut state, [withdraw_loaded(3, 2)]);
+    assert_eq!(in_debt(&state), [1, 2, 3]);
+
+    let mut state = after(replaced);
+    apply(&mut state, [load(vec![spooled("@copy", 2, &[nth(1)])]), withdraw_loaded(2, 1)]);
+    assert!(in_debt(&state).is_empty());
+    let (whom, file) = (Whom::Source(Source::named("@copy")), "2.csv".into());
+    apply(&mut state, [intake(Intake::Withdraw { whom, window: nth(1), file, by: Stamp::default() })]);
+    assert_eq!(in_debt(&state), [1, 2, 3]);
+}
+
+#[test]
+fn a_load_that_is_repeated_pays_no_later_debt_of_the_same_name() {
+    let export = |id, window| vec![named(loaded(id, &[window]), "export.csv")];
+    let withdraw = |window| {
+        let (whom, file) = (Whom::Source(Source::named("@load")), "export.csv".into());
+        intake(Intake::Withdraw { whom, window: nth(window), file, by: Stamp::default() })
+    };
+    for (first_rules, is_refused) in [(Rules::V3, true), (Rules::default(), false)] {
+        let mut state = after([]);
+        state.input.set_rules(first_rules);
+        apply(&mut state, [load(export(1, 1)), withdraw(1), replacing("export.csv", export(2, 1))]);
+        state.input.set_rules(Rules::default());
+        apply(&mut state, [load(export(3, 2)), withdraw(2)]);
+        assert_eq!(state.apply(replacing("export.csv", export(2, 1))).is_err(), is_refused);
+        assert_eq!(in_debt(&state), [2]);
+        apply(&mut state, [replacing("export.csv", export(4, 2))]);
+        assert!(in_debt(&state).is_empty());
+    }
+}
+
+#[test]
+fn a_query_reads_a_window_of_a_gap_that_was_given_up() {
+    let state = after([load(vec![loaded(1, &[1]), loaded(2, &[4])]), give_up_all("@load")]);
+    assert_eq!(state.windows_needed(TABLE, nth(1)..nth(5), nth(9)).unwrap().within, [1, 2, 4].map(nth).into());
+}

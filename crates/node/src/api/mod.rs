@@ -275,8 +275,8 @@ pub struct Job {
     pub input_from: Option<String>,
     pub input_to: Option<String>,
     pub incomplete_results: Vec<IncompleteResults>,
-    /// Acknowledged for its windows since it was pinned.
-    pub later_rows: u64,
+    /// Acknowledged for its windows since it was pinned. Null if a forced recovery has lost what would tell.
+    pub later_rows: Option<u64>,
     /// It holds rows of a file that has been withdrawn since, so its output is wrong.
     #[serde(default)]
     pub withdrawn_input: bool,

@@ -61,15 +61,29 @@ impl TokenDigest {
         Self { name: name.to_owned(), role, sha256: sha256(token), table: None, source: None }
     }
 
-    /// The table that a write to `name` goes to. As in SQL, that may be given in any letter case.
-    pub fn table_for<'a>(&'a self, name: &'a str) -> Result<&'a str> {
+    /// The table and the source that a write goes to. No way in can ask for its table alone.
+    pub fn write_to<'a>(&'a self, table: &'a str, source: Option<String>) -> Result<(&'a str, Option<String>)> {
+        Ok((self.table_for(table)?, self.source_for(source)?))
+    }
+
+    /// The table of a word that holds for all its sources.
+    pub fn speak_for<'a>(&'a self, table: &'a str) -> Result<&'a str> {
+        match self.write_to(table, None)? {
+            (table, None) => Ok(table),
+            (_, Some(own)) => Err(only_for("source", &own)),
+        }
+    }
+
+    /// As in SQL, it may be given in any letter case.
+    fn table_for<'a>(&'a self, name: &'a str) -> Result<&'a str> {
         match self.table.as_deref() {
             Some(own) if own != name && own != name.to_lowercase() => Err(only_for("table", own)),
             own => Ok(own.unwrap_or(name)),
         }
     }
 
-    pub fn source_for(&self, name: Option<String>) -> Result<Option<String>> {
+    /// For rows that each name their table.
+    pub(super) fn source_for(&self, name: Option<String>) -> Result<Option<String>> {
         match &self.source {
             Some(own) if name.as_ref().is_some_and(|it| it != own) => Err(only_for("source", own)),
             own => Ok(own.clone().or(name)),
@@ -176,4 +190,14 @@ pub(super) async fn require(
 
 fn sha256(token: &str) -> Vec<u8> {
     ring::digest::digest(&ring::digest::SHA256, token.as_bytes()).as_ref().to_vec()
+}
+
+#[test]
+fn a_token_that_is_bound_to_a_source_speaks_for_no_other() {
+    let of_table = TokenDigest { table: Some("r".into()), ..TokenDigest::new("north", Role::Write, "") };
+    let of_source = TokenDigest { source: Some("@north".into()), ..of_table.clone() };
+    assert_eq!((of_table.speak_for("R").unwrap(), of_table.speak_for("other").is_err()), ("r", true));
+    assert_eq!(of_source.speak_for("r").unwrap_err().kind, ErrorKind::Forbidden);
+    assert_eq!(of_source.write_to("r", None).unwrap(), ("r", Some("@north".into())));
+    assert!(of_source.write_to("r", Some("@load".into())).is_err());
 }

@@ -47,8 +47,8 @@ async fn receipt(
     Extension(holder): Extension<TokenDigest>,
     Payload(request): Payload<api::SendReceipt>,
 ) -> Result<Json<()>> {
-    let (table, source) = (holder.table_for(&request.table)?.to_owned(), holder.source_for(request.source)?);
-    api.node.push_receipt(api::SendReceipt { table, source, ..request }).await.map(Json)
+    let (table, source) = holder.write_to(&request.table, request.source)?;
+    api.node.push_receipt(api::SendReceipt { table: table.to_owned(), source, ..request }).await.map(Json)
 }
 
 async fn withdraw(

@@ -25,7 +25,7 @@ async fn vouch(
     Extension(holder): Extension<TokenDigest>,
     Payload(request): Payload<api::LoadSpan>,
 ) -> Result<Json<()>> {
-    let table = holder.table_for(&request.table)?.to_owned();
+    let table = holder.speak_for(&request.table)?.to_owned();
     api.node.vouch_for_span(&holder.name, api::LoadSpan { table, ..request }).await.map(Json)
 }
 
@@ -34,7 +34,7 @@ async fn gaps(
     Extension(holder): Extension<TokenDigest>,
     Params(params): Params<TableParams>,
 ) -> Result<Json<Vec<api::LoadSpan>>> {
-    api.node.gaps_of_loads(holder.table_for(&params.table)?).await.map(Json)
+    api.node.gaps_of_loads(holder.write_to(&params.table, None)?.0).await.map(Json)
 }
 
 async fn stage(
@@ -42,8 +42,7 @@ async fn stage(
     Extension(holder): Extension<TokenDigest>,
     Payload(request): Payload<api::Stage>,
 ) -> Result<Json<Vec<api::Acknowledged>>> {
-    let (table, source, mut staged) =
-        (holder.table_for(&request.table)?, holder.source_for(request.source)?, Vec::new());
+    let ((table, source), mut staged) = (holder.write_to(&request.table, request.source)?, Vec::new());
     for api::Upload { name, key, is_whole } in request.files {
         let claimed = api.inbox.claim(&holder.name, &key)?;
         let pushed = Pushed { is_whole, ..Delivery { name, path: claimed.0.clone(), content: None }.into() };
@@ -57,8 +56,9 @@ async fn load(
     Extension(holder): Extension<TokenDigest>,
     Payload(request): Payload<api::Load>,
 ) -> Result<Json<bool>> {
+    // Its files have the sources for which this token staged them.
     let (request, node) =
-        (api::Load { table: holder.table_for(&request.table)?.to_owned(), ..request }, api.node.clone());
+        (api::Load { table: holder.write_to(&request.table, None)?.0.to_owned(), ..request }, api.node.clone());
     api.node
         .to_the_end(async move { node.load_input(&holder.name, request).await.map_err(|it| it.error) })
         .await

@@ -290,7 +290,7 @@ async fn ingest(
     Extension(holder): Extension<TokenDigest>,
     Payload(request): Payload<api::Ingest>,
 ) -> Result<Json<Vec<api::Acknowledged>>> {
-    let (table, source) = (holder.table_for(&request.table)?, holder.source_for(request.source)?);
+    let (table, source) = holder.write_to(&request.table, request.source)?;
     if holder.role == Role::Write && (request.is_unsplit || api.node.table(table).await?.is_lookup) {
         return Err(Error::new(ErrorKind::Forbidden, "this needs an admin token: a writer only adds rows to windows"));
     }

@@ -150,7 +150,7 @@ async fn result_output(api: State<Api>, Params(query): Params<api::ResultQuery>)
     let headers = [
         ("xorcast-window", job.windows.concat()),
         ("xorcast-provisional", job.provisional.to_string()),
-        ("xorcast-later-rows", job.later_rows.to_string()),
+        ("xorcast-later-rows", job.later_rows.map_or("unknown".into(), |rows| rows.to_string())),
     ];
     let params = OutputParams { id: job.job_id, offset: 0, provisional: job.provisional };
     Ok(([("xorcast-job-id", id)], headers, super::send_output(&api, params).await?).into_response())

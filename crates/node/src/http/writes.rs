@@ -110,7 +110,8 @@ async fn write(
 ) -> Result<Stored, Refused> {
     let kind = rows.headers.get(header::CONTENT_TYPE).and_then(|it| it.to_str().ok()).unwrap_or_default();
     let format = if kind.to_ascii_lowercase().contains("json") { WriteFormat::Json } else { WriteFormat::File };
-    let (table, request) = (holder.table_for(&params.table)?, rows.request(&holder, params.source, params.ack)?);
+    let request = rows.request(&holder, params.source, params.ack)?;
+    let (table, _) = holder.write_to(&params.table, Some(request.source.clone()))?;
     Ok(Stored(request.ack, api.node.streams().write(table, format, request).await?))
 }
 

@@ -366,10 +366,15 @@ impl Node {
         let gaps = || self.link.grid().with_names(&describe(job.pin.gaps.clone(), &prepared.study));
         let mut notices =
             Vec::from_iter(job.is_provisional().then(|| format!("the answer is provisional: {}", gaps())));
-        if job.since_pin.later_rows > 0 && !job.pin.results.is_empty() {
-            notices
-                .push(format!("the results that it reads lack {} rows that came after them", job.since_pin.later_rows));
-        }
+        notices.extend(match job.since_pin.known_later_rows() {
+            rows if rows == Some(0) || job.pin.results.is_empty() => None,
+            Some(rows) => Some(format!("the results that it reads lack {rows} rows that came after them")),
+            None => Some("the results that it reads may lack rows that came after them".into()),
+        });
+        let given_up = self.view_given_up(&job.pin.given_up, &job.pin.given_up_without_box).join(", ");
+        notices.extend(
+            (!given_up.is_empty()).then(|| format!("readings of {given_up} were given up, so it may lack rows")),
+        );
         notices.extend(job.pin.written_off.map(|it| format!("window {it} lacks rows that were written off")));
         [notices, prepared.notices.clone()].concat()
     }

@@ -73,8 +73,7 @@ impl Session {
             return Err(error(code::READ_ONLY, "this transaction only reads"));
         }
         let forbidden = |problem| error(code::NO_PRIVILEGE, problem);
-        let table = holder.table_for(&target.table).map_err(forbidden)?;
-        holder.source_for(Some(self.source())).map_err(forbidden)?;
+        let (table, _) = holder.write_to(&target.table, Some(self.source())).map_err(forbidden)?;
         let known = self.scopes.lock().pending.table.clone().filter(|(it, _)| it.name == table);
         let (table, all) = match known {
             Some(known) => known,

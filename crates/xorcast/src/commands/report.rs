@@ -81,11 +81,13 @@ fn announce(Report { job, output_sha256, missing }: &Report) -> Result<()> {
         print(format_args!("It is WRONG: it holds rows of a file that has been withdrawn since"))?;
     } else if job.revised_input {
         print(format_args!("It is out of date: a result that it read has been revised since"))?;
-    } else if job.outdated && job.later_rows == 0 {
+    } else if job.outdated && job.later_rows == Some(0) {
         print(format_args!("It is out of date: its input has changed, or awaits `xorcast confirm`"))?;
     }
-    if job.later_rows > 0 {
-        print(format_args!("It lacks {} rows that were acknowledged after it was pinned", job.later_rows))?;
+    match job.later_rows {
+        Some(0) => {}
+        Some(rows) => print(format_args!("It lacks {rows} rows that were acknowledged after it was pinned"))?,
+        None => print(format_args!("It may lack later rows, which cannot be counted since a forced recovery"))?,
     }
     if let Some(rows @ 1..) = job.set_aside_rows {
         print(format_args!("{rows} rows of its files were set aside, because their time is implausible"))?;
