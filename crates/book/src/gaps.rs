@@ -43,6 +43,9 @@ pub struct Gaps {
     /// Known only at the commit.
     #[n(9)]
     pub conflicting_rows: Option<u64>,
+    /// In words, what may be missing where no source is named for it. From cluster version 4 on.
+    #[n(10)]
+    pub doubts: Option<Vec<String>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -108,6 +111,12 @@ impl Gaps {
     }
 }
 
+pub fn describe_gap(table: &str, window: Window) -> String {
+    format!(
+        "no load of table {table:?} vouches for window {window}; if it lacks nothing, say so with `xorcast load --from --to`"
+    )
+}
+
 pub fn describe_conflicts(rows: u64) -> String {
     format!(
         "{rows} conflicting rows have another value under one key and version. Send the right ones with a higher version, \
@@ -142,6 +151,7 @@ impl fmt::Display for Gaps {
             )
         });
         let sourceless = sourceless.chain(doubted).chain(self.conflicting_rows.map(describe_conflicts));
+        let sourceless = sourceless.chain(self.doubts.iter().flatten().cloned());
         let segments = self.left_out.iter().map(|segment| format!("segment {} is left out", segment.0));
         let unread = self.left_out_files.values().flatten();
         let segments = segments.chain(unread.map(|it| format!("{:?} of {} is left out", it.name, it.node)));

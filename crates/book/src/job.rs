@@ -61,6 +61,9 @@ pub struct Submission {
     /// Of a query, from cluster version 2 on.
     #[n(20)]
     pub bounds: Option<Bounds>,
+    /// What a query may lack outside its windows. It is provisional for that, and not refused. From cluster version 4 on.
+    #[n(22)]
+    pub doubts: Option<Vec<String>>,
 }
 
 /// By table, the windows outside which its rows make no difference, so that it lacks nothing there.

@@ -72,7 +72,7 @@ pub use bundles::{Bundle, Bundled, Edition, Store};
 pub use changes::{Change, Changes, Cursor};
 pub use command::{Applied, Command, RecoveryChange, Refusal, ScheduleChange};
 pub use forecasts::Forecasts;
-pub use gaps::{GAP_WINDOWS_MAX, Gaps, ResultGaps, WindowShortfalls, describe_conflicts};
+pub use gaps::{GAP_WINDOWS_MAX, Gaps, ResultGaps, WindowShortfalls, describe_conflicts, describe_gap};
 pub use glance::Glance;
 pub use import::{Import, ImportedJob};
 pub use job::*;

@@ -10,8 +10,8 @@ use xorcast_model::{Object, OwnWindow, Window};
 
 use crate::ranges::{Asker, Extent};
 use crate::{
-    Bundle, Gaps, Job, Pin, RankedSchedule, Refusal, State, Submission, WithFiles, is_query_id, results_definition,
-    schedule_behind, window_after,
+    Bundle, Gaps, Job, Pin, RankedSchedule, Refusal, State, Submission, WithFiles, describe_gap, is_query_id,
+    results_definition, schedule_behind, window_after,
 };
 
 /// A job's pinned input, with its objects where they are now. Tables and files always come in the same order.
@@ -169,11 +169,11 @@ impl State {
         if range.is_none() && !is_query_id(id) {
             self.check_named_windows(&pin, submission)?;
         }
-        if pin.gaps.is_empty() || submission.provisional {
-            Ok(pin)
-        } else {
-            Err(Refusal::Incomplete(Box::new(pin.gaps)))
+        if !pin.gaps.is_empty() && !submission.provisional {
+            return Err(Refusal::Incomplete(Box::new(pin.gaps)));
         }
+        submission.doubts.iter().flatten().for_each(|it| pin.gaps.doubts.get_or_insert_default().push(it.clone()));
+        Ok(pin)
     }
 
     /// A box may have been silent for less long than it takes to notice, and have a collector by now.
@@ -227,6 +227,11 @@ impl State {
             if !leave_out.is_empty() {
                 pin.gaps.missing_boxes.extend(self.input.boxes_on(table, window, leave_out));
             }
+        }
+        // Whoever submits a job vouches for no table that has collectors.
+        if submission.schedule.is_none() && !is_query_id(id) && self.rules().has(Rule::PinnedDoubts) {
+            let gap = read.iter().find(|&&it| self.input.lacks_load_beside_collectors(table, it));
+            gap.into_iter().for_each(|&it| pin.gaps.doubts.get_or_insert_default().push(describe_gap(table, it)));
         }
         if is_query_id(id) && self.rules().has(Rule::JudgedResults) {
             let lacks_rows = |&it: &Window| self.input.lacks_written_off_rows(table, it);

@@ -259,6 +259,13 @@ impl TableData {
 }
 
 impl Input {
+    /// Whether a window is a gap between loads, in a table that has a spool or has had a receipt.
+    pub fn lacks_load_beside_collectors(&self, table: &str, window: Window) -> bool {
+        let is_gap = |data: &TableData| data.history().contains(&window) && data.lacks_load(window);
+        let is_own = |data: &TableData| data.first_window_from(window) == window && !data.is_in_debt(window);
+        self.data(table).is_some_and(|it| it.expects_receipts() && is_gap(it) && is_own(it) && !it.is_expired(window))
+    }
+
     /// The first window in a range that lies between loads and that nobody vouches for, or that is in debt.
     pub fn gap_between_loads(&self, table: &str, range: Range<Window>) -> Option<Window> {
         let data = self.fed_by_loads(table)?;

@@ -101,3 +101,8 @@ fn a_withdrawn_load_is_owed_until_a_later_word() {
 fn a_folder_that_goes_and_comes_back_is_neither_new_nor_an_archive() {
     assert_eq!(failures([78_010_172, 77_020_374]), [None; 2]);
 }
+
+#[test]
+fn a_withdrawal_of_a_written_off_file_is_recalled_and_an_expired_twin_keeps_its_reading() {
+    assert_eq!(failures([75_007_649, 92_005_179, 77_005_711]), [None; 3]);
+}

@@ -247,6 +247,7 @@ impl Outlook<'_> {
         let Query { sql, format, tables, lookups, range, results } = query;
         let submission = Submission {
             bounds: None,
+            doubts: None,
             id,
             sql: sql.to_owned(),
             windows,

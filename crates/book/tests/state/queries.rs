@@ -91,3 +91,25 @@ fn a_query_names_the_boxes_that_were_given_up() {
     let query = job(&mut state, Command::Submit(submission(&format!(".sql/{:032}", 0))));
     assert_eq!(query.pin.given_up, [NodeId(1)].into());
 }
+
+#[test]
+fn a_query_with_a_doubt_is_taken_and_its_job_is_provisional() {
+    let query = Submission { doubts: Some(vec!["a gap".into()]), ..submission(&format!(".sql/{:032}", 0)) };
+    assert_eq!(job(&mut after([add(file(0, 1))]), Command::Submit(query)).pin.gaps.to_string(), "a gap");
+}
+
+#[test]
+fn a_job_by_hand_does_not_vouch_for_a_gap_between_loads_beside_a_collector() {
+    let (files, by) =
+        ([0, 2].map(|it| delivery("@load", vec![(nth(it), file(0, it as u64))])).into(), Stamp::default());
+    let loaded = after([intake(Intake::Load { files, by: by.clone() })]);
+    let mut collected = loaded.clone();
+    let excuse = Intake::DeclareLost { whom: Whom::Box(BOX), window: None, before: nth(3), by };
+    apply(&mut collected, vouched(nth(3), 3).into_iter().chain([intake(excuse)]));
+    let is_taken = |state: &State, range| {
+        let job = Submission { windows: [].into(), range: Some(range), ..submission("bill") };
+        state.clone().apply(Command::Submit(job)).is_ok()
+    };
+    assert!(is_taken(&loaded, nth(0)..nth(3)) && is_taken(&collected, nth(2)..nth(4)));
+    assert!(!is_taken(&collected, nth(0)..nth(3)));
+}

@@ -47,8 +47,11 @@ impl Model {
     }
 
     pub(super) fn is_pushed_whole(&self, file: File) -> bool {
+        self.was_last_pushed_whole(file) && !self.is_withdrawn(file)
+    }
+
+    fn was_last_pushed_whole(&self, file: File) -> bool {
         self.all_listings().filter(|it| it.file == file).last().is_some_and(|it| !it.is_by_time)
-            && !self.is_withdrawn(file)
             && !self.is_acknowledged(file)
     }
 
@@ -204,7 +207,7 @@ impl Model {
     fn first_reading(&self, file: File, delivery: Delivery, traits: Traits) -> Option<Listing> {
         if let Some(window) = delivery.whole_into(traits) {
             return self.counted(file).filter(|it| (it.window, it.name) == (window, delivery.name())).last().copied();
-        } else if self.is_pushed_whole(file) {
+        } else if self.was_last_pushed_whole(file) {
             return self.counted(file).min_by_key(|it| it.end.is_some()).copied();
         } else if !self.is_acknowledged(file) {
             return self.counted(file).find(|it| it.is_by_time && it.is_repeat && !self.is_flawed(file)).copied();

@@ -40,8 +40,11 @@ impl Model {
         for (index, &fact) in facts.iter().enumerate() {
             self.is_left_open |= matches!(fact, Fact::Withdrawn(file, false) if self.is_withdrawn(file));
             let Fact::TakenOut(file, window, target) = fact else { continue };
-            let is_held =
-                |it: &&Listing| it.file == file && !it.is_withdrawn && matches!(it.end, None | Some((_, End::Expired)));
+            let is_held = |it: &&Listing| {
+                it.file == file
+                    && !it.is_withdrawn
+                    && matches!(it.end, None | Some((_, End::Expired | End::WrittenOff)))
+            };
             let is_listed =
                 self.all_listings().filter(is_held).any(|it| it.window == window && target.fits(file.1, it.name));
             let went_whole = facts.contains(&Fact::Withdrawn(file, true));

@@ -271,6 +271,9 @@ pub struct Job {
     /// No operator had confirmed these since a restore or a forced recovery.
     #[serde(default)]
     pub unconfirmed_tables: Vec<String>,
+    /// In words, what else it may lack.
+    #[serde(default)]
+    pub doubts: Vec<String>,
     /// If it has these, it read every window that starts in `[input_from, input_to)`.
     pub input_from: Option<String>,
     pub input_to: Option<String>,

@@ -69,7 +69,8 @@ struct Prepared {
     submission: Submission,
     /// Those that do not depend on its pin.
     notices: Vec<String>,
-    is_in_doubt: bool,
+    /// See [`Submission::doubts`], which has them from cluster version 4 on.
+    doubts: Vec<String>,
     is_sample: bool,
 }
 
@@ -94,7 +95,8 @@ impl Node {
             self.prepare(who, self.study(&request.sql, request.format).await?, request, Following::Detached).await?;
         let _turn = self.admit_query(&prepared.submission).await?;
         let job = self.pin_query(&mut prepared).await?;
-        let (notices, provisional) = (self.notices(&prepared, &job), job.is_provisional() || prepared.is_in_doubt);
+        let (notices, provisional) =
+            (self.notices(&prepared, &job), job.is_provisional() || !prepared.doubts.is_empty());
         Ok(api::StartedQuery { job: api::Job { provisional, ..self.view(job) }, notices })
     }
 
@@ -224,10 +226,10 @@ impl Node {
     }
 
     fn answer_of(&self, prepared: &Prepared, job: &Job, file: OutputFile) -> Result<Answer> {
-        if job.is_provisional() && !prepared.submission.provisional {
+        if !(Gaps { doubts: None, ..job.pin.gaps.clone() }).is_empty() && !prepared.submission.provisional {
             return Err(self.refusal(prepared, Refusal::Incomplete(Box::new(job.pin.gaps.clone()))));
         }
-        let file = OutputFile { is_provisional: job.is_provisional() || prepared.is_in_doubt, ..file };
+        let file = OutputFile { is_provisional: job.is_provisional() || !prepared.doubts.is_empty(), ..file };
         Ok(Answer { columns: prepared.study.outline.columns.clone(), notices: self.notices(prepared, job), file })
     }
 
@@ -363,9 +365,11 @@ impl Node {
     }
 
     fn notices(&self, prepared: &Prepared, job: &Job) -> Vec<String> {
-        let gaps = || self.link.grid().with_names(&describe(job.pin.gaps.clone(), &prepared.study));
+        let mut gaps = job.pin.gaps.clone();
+        let doubts = gaps.doubts.take().unwrap_or_else(|| prepared.doubts.clone());
+        let gaps = (!gaps.is_empty()).then(|| self.link.grid().with_names(&describe(gaps, &prepared.study)));
         let mut notices =
-            Vec::from_iter(job.is_provisional().then(|| format!("the answer is provisional: {}", gaps())));
+            Vec::from_iter(gaps.into_iter().chain(doubts).map(|it| format!("the answer is provisional: {it}")));
         notices.extend(match job.since_pin.known_later_rows() {
             rows if rows == Some(0) || job.pin.results.is_empty() => None,
             Some(rows) => Some(format!("the results that it reads lack {rows} rows that came after them")),
@@ -398,8 +402,8 @@ impl Node {
             by,
             ..Submission::default()
         };
-        let (who, (notices, is_in_doubt, is_sample)) = (who.to_owned(), Default::default());
-        let mut prepared = Prepared { who, request, study, submission, notices, is_in_doubt, is_sample };
+        let (who, (notices, doubts, is_sample)) = (who.to_owned(), Default::default());
+        let mut prepared = Prepared { who, request, study, submission, notices, doubts, is_sample };
         self.choose(&mut prepared).await?;
         Ok(prepared)
     }

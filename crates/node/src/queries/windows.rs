@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use xorcast_catalog::{Bounds, Gaps, Job, RANGE_WINDOWS_MAX, Refusal, Rule, Submission, has_no_start, window_after};
+use xorcast_catalog::{
+    Bounds, Gaps, Job, RANGE_WINDOWS_MAX, Refusal, Rule, Submission, describe_gap, has_no_start, window_after,
+};
 use xorcast_ingest::check_start;
 use xorcast_model::engine::{LATEST_PREFIX, Scan};
 use xorcast_model::{NodeId, Window};
@@ -66,6 +68,9 @@ impl Node {
             return Ok(true);
         }
         self.choose(prepared).await?;
+        if prepared.submission.doubts.is_some() && !pinned.is_provisional() {
+            return Ok(false);
+        }
         let added = &prepared.submission.windows - &pinned.windows;
         if added.is_empty() || prepared.request.key.is_none() || self.may_have_old_boxes() {
             return Ok(added.is_empty());
@@ -99,12 +104,12 @@ impl Node {
         (prepared.submission.windows, prepared.submission.range) = (windows, of_results);
         prepared.submission.bounds =
             Some(bounds).filter(|it| it.values().flatten().count() > 1 && self.catalog.rules().has(Rule::StatedRanges));
-        (prepared.is_sample, prepared.is_in_doubt) = (is_sample, !in_doubt.is_empty() || !unloaded.is_empty());
+        (prepared.is_sample, prepared.doubts, prepared.submission.doubts) = (is_sample, Vec::new(), None);
         if !short_sample.is_empty()
             && !prepared.request.provisional
             && self.gaps_of(prepared.submission.clone()).await?.is_some()
         {
-            (prepared.submission.windows, prepared.is_sample, prepared.is_in_doubt) = (short_sample, true, false);
+            (prepared.submission.windows, prepared.is_sample) = (short_sample, true);
             prepared.notices =
                 vec!["the query has no bounds, so its rows are of the whole windows; others may have more".into()];
             return Ok(());
@@ -112,6 +117,7 @@ impl Node {
         let mut notices = Vec::from_iter(prepared.submission.windows.first().filter(|_| is_sample).map(|first| {
             format!("the query has no bounds, so its rows are of the newest whole windows, from {first} on")
         }));
+        let mut doubts = Vec::new();
         // The pin has one range for all tables, and would take it that each asks only for what is kept.
         for (table, range) in own_starts {
             let alone = Submission { tables: [table].into(), range: Some(range), ..prepared.submission.clone() };
@@ -119,25 +125,25 @@ impl Node {
             if !prepared.request.provisional {
                 return Err(self.refusal(prepared, Refusal::Incomplete(gaps)));
             }
-            prepared.is_in_doubt = true;
-            notices.push(format!("the answer is provisional: {}", self.link.grid().with_names(&gaps.to_string())));
+            doubts.push(self.link.grid().with_names(&gaps.to_string()));
         }
         if !in_doubt.is_empty() {
-            notices.push(format!(
-                "the answer is provisional: boxes that are down ({}) may have rows from before the first receipt; give the \
+            doubts.push(format!(
+                "boxes that are down ({}) may have rows from before the first receipt; give the \
                  range a start to leave that time out",
                 self.names(&in_doubt).join(", ")
             ));
         }
-        notices.extend(unloaded.into_iter().map(|(table, window)| {
+        doubts.extend(unloaded.into_iter().map(|(table, window)| describe_gap(&table, window)));
+        doubts.extend(unvouched.into_iter().map(|(table, window)| {
             format!(
-                "the answer is provisional: no load of table {table:?} vouches for window {window}; if it lacks nothing, \
-                 say so with `xorcast load --from --to`"
+                "table {table:?} has no receipts for window {window} and earlier; if its sources had nothing then, give \
+                 the range a later start, or excuse them with `xorcast table declare-lost`"
             )
         }));
-        notices.extend(unvouched.into_iter().map(|(table, window)| {
-            format!("table {table:?} has no receipts for window {window} and earlier, which are taken as they are")
-        }));
+        prepared.submission.doubts =
+            Some(doubts.clone()).filter(|it| !it.is_empty() && self.catalog.rules().has(Rule::PinnedDoubts));
+        prepared.doubts = doubts;
         if !passed_over.is_empty() {
             let named: Vec<_> = passed_over.iter().take(WINDOWS_NAMED_MAX).map(Window::to_string).collect();
             let more = if passed_over.len() > named.len() { ", ..." } else { "" };

@@ -59,7 +59,7 @@ async fn a_correction_gives_a_provisional_result_and_its_receipt_a_final_one() {
     ingest(&site.nodes[2], window(-1), "correction", &correction).await.unwrap();
     assert!(site.job(-1, ".2", 10).await.provisional);
     let served = site.nodes[1].result("s", None, false).await.unwrap().job;
-    assert_eq!((served.job_id, served.later_rows), (first.job_id, 2));
+    assert_eq!((served.job_id, served.later_rows), (first.job_id, Some(2)));
     site.vouch(2, -1, &correction).await;
     assert!(!site.job(-1, ".3", 1).await.provisional);
 
@@ -111,7 +111,7 @@ async fn old_windows_are_corrected_at_once_but_those_that_keep_changing_take_tur
         sleep(Duration::from_secs(250)).await;
         for index in -12..-2 {
             let result = site.nodes[0].result("s", Some(window(index)), false).await.unwrap();
-            assert_eq!(result.job.later_rows, 0, "window {index} in round {round}");
+            assert_eq!(result.job.later_rows, Some(0), "window {index} in round {round}");
         }
     }
     let (began, earlier) = (tokio::time::Instant::now(), site.nodes[0].jobs(None, 1).await.unwrap()[0].position);

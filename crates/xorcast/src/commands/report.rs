@@ -64,6 +64,9 @@ fn announce(Report { job, output_sha256, missing }: &Report) -> Result<()> {
             "  Table {table} was unconfirmed after a restore or a recovery: run `xorcast confirm --table {table}`"
         ))?;
     }
+    for doubt in &job.doubts {
+        print(format_args!("  It may lack rows: {doubt}"))?;
+    }
     for table in &job.tables_without_sources {
         print(format_args!("  Table {table} has no source, so no receipt vouches for it"))?;
     }

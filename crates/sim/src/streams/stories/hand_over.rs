@@ -30,7 +30,7 @@ fn a_stopped_source_has_all_its_rows_listed_and_stays_stopped_until_it_writes() 
 fn a_backup_has_the_rows_that_were_answered_before_it() {
     play(async |story| {
         story.hold_rows().await;
-        story.node(story.0.with_role(xorcast_catalog::Role::Leader)[0]).backup_snapshot(WHO).await.unwrap();
+        story.node(story.0.with_role(xorcast_catalog::Role::Leader)[0]).backup_snapshot(WHO, u32::MAX).await.unwrap();
         assert_eq!(story.first_window().await.0, 13);
     });
 }
@@ -48,7 +48,7 @@ fn a_backup_calls_no_window_whole_if_it_lacks_a_holders_late_rows() {
             }
             let leader = story.node(story.0.with_role(xorcast_catalog::Role::Leader)[0]);
             let copy: xorcast_backup::Snapshot =
-                xorcast_backup::open(&leader.backup_snapshot(WHO).await.unwrap()).unwrap();
+                xorcast_backup::open(&leader.backup_snapshot(WHO, u32::MAX).await.unwrap()).unwrap();
             let state: xorcast_catalog::State = xorcast_model::cbor::decode(&copy.state).unwrap();
             let gaps = state.gaps(&[TABLE.into()].into(), &[Window { start_unix_s: FIRST_UNIX_S }].into());
             assert_eq!(gaps.is_empty(), !is_holder_away);
