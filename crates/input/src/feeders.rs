@@ -67,7 +67,7 @@ impl TableData {
     }
 
     pub fn is_open_to_every_box(&self) -> bool {
-        !self.takes_only_announced() && self.has_spool()
+        !self.takes_only_announced() && (self.has_had_spool.is_some() || self.has_spool())
     }
 
     /// Whether some box has a folder for it, or is announced to.

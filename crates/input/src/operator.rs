@@ -192,6 +192,9 @@ impl TableData {
     pub fn stop_feeding(&mut self, whom: &Whom, unix_ms: i64, rules: Rules, now: Position) -> Verdict {
         let chosen = self.chosen(whom)?;
         let begun = Window { start_unix_s: unix_ms / 1000 + 1 };
+        if rules.has(Rule::PinnedDoubts) && self.has_spool() {
+            self.has_had_spool = Some(true);
+        }
         let owed_before = if self.expects_receipts() { begun } else { Window::EARLIEST };
         for (source, _) in &chosen {
             let facts = self.source_mut(source);

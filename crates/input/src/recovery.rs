@@ -16,6 +16,7 @@ use crate::listing::Part;
 use crate::shelf::hint_of_bytes;
 use crate::table::TableData;
 use crate::window::Removal;
+use crate::withdrawal::whole_sha256;
 use crate::{
     Command, DEFAULT_RETENTION_S, Delivery, Hindrance, Hold, Input, Intake, MeantFile, Position, Refusal, Route, Rule,
     Rules, Source, Table, TableId, Touched, Traits, Whom, window_after,
@@ -156,8 +157,7 @@ impl TableData {
 
     /// A file that only a lost history may have had, which an operator names by its whole SHA-256.
     pub fn forgotten_file(&self, whom: &Whom, text: &str) -> Option<MeantFile> {
-        let digits = self.amnesia.as_ref().and(text.get(..32)).filter(|_| text.len() == 64)?;
-        let sha256 = Digest(u128::from_str_radix(digits, 16).ok()?.to_be_bytes());
+        let sha256 = self.amnesia.as_ref().and(whole_sha256(text))?;
         let through_box = self.sources.iter().filter(|(_, it)| it.via.map(Whom::Box).as_ref() == Some(whom));
         let source = self.sources.keys().filter(|it| whom.covers(it)).chain(through_box.map(|it| it.0)).next()?;
         // If any source has it, the operator has named the wrong one, or the wrong window.

@@ -124,6 +124,9 @@ pub(crate) struct TableData {
     /// The last of its windows' `final_at`.
     #[n(33)]
     pub final_at: Option<Position>,
+    /// It had one when a source was stopped, whose collector may have moved. From version 4 on.
+    #[n(34)]
+    pub has_had_spool: Option<bool>,
     #[n(30)]
     pub amnesia: Option<crate::recovery::Amnesia>,
     /// Only from an import until the next `Command::Age`.

@@ -91,6 +91,21 @@ impl TableData {
         changed(true)
     }
 
+    /// By its whole SHA-256. A restore without input lets all files expire, and their withdrawals must still be repeated.
+    fn expired_files(&self, whom: &Whom, window: Window, text: &str) -> Vec<(Place, FileFacts)> {
+        let Some(sha256) = whole_sha256(text) else { return Vec::new() };
+        let is_meant = |file: &FileFacts| {
+            let mut parts = file.parts().filter(|it| it.window == window && it.head.added_at > file.table);
+            let is_theirs = |part: Part| match whom {
+                Whom::Box(node) => file.source.node.unwrap_or(part.head.node) == *node,
+                Whom::Source(source) => source.holder() == file.source.holder(),
+            };
+            file.sha256 == sha256 && parts.any(is_theirs)
+        };
+        let blocks = self.shelf.blocks_with(hint_of_bytes(sha256)).map(|(id, _)| id);
+        self.files_in(blocks).filter(|(_, file)| is_meant(file)).collect()
+    }
+
     /// `None` if it has been withdrawn already.
     fn resolve(
         &self,
@@ -105,6 +120,13 @@ impl TableData {
             let Match { counts, was_withdrawn } = self.match_file(&file, window, text);
             has_withdrawn_namesake |= was_withdrawn && !counts;
             meant.extend(counts.then_some((place, file)));
+        }
+        if meant.is_empty() && self.amnesia.is_some() && rules.has(Rule::OrderedRecovery) {
+            for (place, file) in self.expired_files(whom, window, text) {
+                let counts = file.parts().any(|it| it.window == window && it.head.withdrawn_at.is_none());
+                has_withdrawn_namesake |= !counts;
+                meant.extend(counts.then_some((place, file)));
+            }
         }
         let is_known =
             self.sources.iter().any(|(source, it)| whom.covers(source) || it.via.map(Whom::Box).as_ref() == Some(whom));
@@ -289,7 +311,7 @@ impl Files<'_> {
             }
             _ => text.clone(),
         };
-        let known = data.resolve(whom, window, &text, Rules::V2);
+        let known = data.resolve(whom, window, &text, self.rules().max(Rules::V2));
         if known.is_err()
             && let Some(file) = data.forgotten_file(whom, &text)
         {
@@ -308,6 +330,11 @@ impl Files<'_> {
         let is_last_copy = is_last_copy || file.suspicion.as_deref() == Some(NAMED_AS_UNSEEN);
         Ok(Some(Withdrawal { file: meant, text, is_last_copy }))
     }
+}
+
+pub(crate) fn whole_sha256(text: &str) -> Option<Digest> {
+    let digits = text.get(..32).filter(|_| text.len() == 64)?;
+    Some(Digest(u128::from_str_radix(digits, 16).ok()?.to_be_bytes()))
 }
 
 fn means_only_strays(text: &str, file: &FileFacts) -> bool {

@@ -168,3 +168,9 @@ fn finalizing_past_version_3_shuts_no_collector_out() {
     state.input.set_rules(Rules::V4);
     assert!(!state.takes_only_announced(TABLE));
 }
+
+#[test]
+fn silent_boxes_may_still_feed_a_table_whose_only_spool_was_stopped() {
+    let state = after([open(0, &[], true), roll_call(&[], &[OTHER, THIRD]), stop_feeding(BOX, None)]);
+    assert_eq!(may_feed(&state), [OTHER, THIRD].into());
+}

@@ -428,3 +428,14 @@ fn a_job_is_current_though_the_log_has_lost_a_file_that_it_left_out() {
     state.input.note_lost_pin(TABLE, &windows, reading.position);
     assert!(state.since_pin(TABLE, &reading, &windows, left_out).is_current);
 }
+
+#[test]
+fn a_withdrawal_can_be_repeated_after_a_restore_without_input() {
+    let mut state = after([spool(1, &[WINDOW]), spool(2, &[WINDOW]), receipt(WINDOW, &[1, 2])]);
+    let (job, now) = (pin(&mut state, WINDOW), state.advance());
+    state.input.shed_readings(None, now);
+    state.input.transplant(&Transplant::default(), &[BOX].into(), 0, now);
+    let again = withdraw(&sha256(2).to_string().repeat(2));
+    assert_eq!([state.apply(again.clone()), state.apply(again)], [Ok(Applied::Changed), Ok(Applied::Unchanged)]);
+    assert!(job.since(&state).has_withdrawn_input);
+}

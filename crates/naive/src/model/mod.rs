@@ -40,6 +40,8 @@ enum Fact {
     Defined(Traits),
     Dropped,
     Recovered,
+    /// When a source was stopped.
+    HadSpool,
     // Of a source.
     Stands(Source, Standing),
     /// It has a folder, or was announced.

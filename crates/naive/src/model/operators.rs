@@ -192,6 +192,9 @@ impl Model {
         {
             self.say(Fact::HeldFolders(node));
         }
+        if self.has_spool() && !self.owing(whom).is_empty() {
+            self.say(Fact::HadSpool);
+        }
         let was_watched = self.expects_receipts();
         for source in self.owing(whom) {
             self.say(Fact::WasWatched(source, was_watched));

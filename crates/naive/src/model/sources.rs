@@ -178,10 +178,14 @@ impl Model {
             && !self.is_before_its_time(source, window)
     }
 
+    pub(super) fn has_spool(&self) -> bool {
+        let has_collector = |source| self.collects(source) || self.standing(source) == Standing::Undecided;
+        BOXES.flat_map(|it| [Source::Spool(it), Source::Folder(it)]).any(has_collector)
+    }
+
     /// The boxes without a folder that must be asked before a window is final.
     pub fn unasked(&self, window: Window) -> Vec<BoxId> {
-        let has_collector = |source| self.collects(source) || self.standing(source) == Standing::Undecided;
-        let has_spool = BOXES.flat_map(|it| [Source::Spool(it), Source::Folder(it)]).any(has_collector);
+        let has_spool = self.has_spool() || self.has(Fact::HadSpool);
         let is_unasked = |&node: &BoxId| self.is_denier(node) && !self.has_answered_for(node, window);
         BOXES.filter(|_| has_spool && !self.traits().takes_only_announced).filter(is_unasked).collect()
     }

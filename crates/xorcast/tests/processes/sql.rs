@@ -164,6 +164,16 @@ fn a_window_that_is_owed_makes_the_answer_provisional_and_results_can_be_read() 
 }
 
 #[test]
+fn a_range_from_before_the_first_receipt_is_provisional_until_its_source_is_excused() {
+    let site = Site::with_timed_table("");
+    site.push("10:30", &[("10:31:00", 2)], "--receipt receipt");
+    let sum = "SELECT sum(v) AS v FROM r WHERE ts >= '2027-01-05 10:00' AND ts < '2027-01-05 10:45'";
+    assert_eq!(site.sql_says("", sum, 0, "provisional: table \"r\" has no receipts for window"), "v\n2\n");
+    site.ok("table declare-lost --cluster c --table r --node n001");
+    assert_eq!(expect(site.start_sql("", sum), 0).stderr, b"");
+}
+
+#[test]
 fn late_rows_of_one_table_bring_in_no_other_rows_from_outside_the_range() {
     let site = Site::with_timed_table("");
     site.push("10:00", &[("10:00:00", 1)], "");
