@@ -385,10 +385,10 @@ test("a roll-up names the windows that it lacks", async (t) => {
 
 test("names that differ in white space look different, and the highest value is exact", async (t) => {
   const window = windowBack(2);
-  const rows = ['"a b",inf,1', '"a b",nan,1', '"a  b",1,9007199254740992', '"a  b",1,9007199254740993', '"a b ",1,9007199254740994', '"a\u00a0b",1,0'];
+  const rows = ['"a b",inf,1', '"a b",,1', '"a  b",1,9007199254740992', '"a  b",1,9007199254740993', '"a b ",1,9007199254740994', '"a\u00a0b",1,0'];
   write("table.sql", "CREATE TABLE odd (feeder_id VARCHAR, x DOUBLE, n BIGINT)");
   write("odd.csv", ["feeder_id,x,n", ...rows, ""].join("\n"));
-  write("odd.sql", "SELECT * FROM odd ORDER BY x, n");
+  write("odd.sql", "SELECT feeder_id, coalesce(x, 'nan'::DOUBLE) AS x, n FROM odd ORDER BY 2, 3");
   xorcast("table create --schema table.sql");
   xorcast(`ingest --node n001 --table odd --window ${window} odd.csv`);
   xorcast(`submit --window ${window} --sql odd.sql --output out.csv --job-id odd`);

@@ -154,6 +154,8 @@ def load(db: duckdb.DuckDBPyConnection) -> None:
             as_csv(db.table(name).columns, list(table(random.Random(name))))
         )
         db.execute(f"COPY {name} FROM '{path}' (HEADER)")
+    # As xorcast reads them.
+    db.execute("UPDATE samples SET odd = NULL WHERE isnan(odd)")
 
 
 def expected(db: duckdb.DuckDBPyConnection, case: str) -> str:

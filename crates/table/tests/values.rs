@@ -37,8 +37,9 @@ fn floats_are_the_nearest_one() {
     check(
         "DOUBLE",
         "",
-        &[("-1.6653345369377348e-16", "-1.6653345369377348e-16"), ("NaN", "nan"), ("-Infinity", "-inf")],
+        &[("-1.6653345369377348e-16", "-1.6653345369377348e-16"), ("NaN", ""), ("-nan", ""), ("-Infinity", "-inf")],
     );
+    check("REAL NOT NULL", "", &[("nan", "!NaN is read as NULL")]);
     check("DOUBLE", "", &[("1e999", "!out of range"), ("1e-999", "!out of range"), ("-0e5", "-0.0")]);
     check("REAL", "", &[("0.1", "0.1"), ("1e39", "!out of range")]);
 }

@@ -198,8 +198,8 @@ fn guards_that_nest_do_not_multiply() {
 
 #[test]
 fn there_is_one_zero_and_one_nan() {
-    let sql = "SELECT v, count(*) AS n, min(-v) AS least, bool_and(v = -v) AS same FROM t GROUP BY v";
-    let output = answer("DOUBLE", &["0.0", "-0.0", "NaN", "-NaN"], sql).unwrap();
+    let sql = "SELECT v, count(*) AS n, min(-v) AS least, bool_and(v = -v) AS same FROM (SELECT v::DOUBLE AS v FROM t) GROUP BY v";
+    let output = answer("VARCHAR", &["0.0", "-0.0", "NaN", "-NaN"], sql).unwrap();
     assert_eq!(output, "v,n,least,same\n0.0,2,0.0,True\nnan,2,nan,True\n");
 }
 

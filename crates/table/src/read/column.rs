@@ -4,8 +4,9 @@ use std::cell::LazyCell;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, NullBufferBuilder, PrimitiveArray, StringArray};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, NullBufferBuilder, PrimitiveArray, StringArray};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
+use arrow::compute::nullif;
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Field, Float32Type, Float64Type, Int8Type, Int16Type,
     Int32Type, Int64Type, Time64MicrosecondType, TimestampMicrosecondType,
@@ -90,6 +91,23 @@ impl From<ArrayRef> for Converted {
 }
 
 impl Converted {
+    /// A NaN is a sensor's word that it has no value. It is read as NULL, so that no count takes it for a reading.
+    pub fn without_nans(self, field: &Field) -> Result<Self, BadCell> {
+        let is_nan = match self.array.data_type() {
+            DataType::Float32 => BooleanArray::from_unary(self.array.as_primitive::<Float32Type>(), f32::is_nan),
+            DataType::Float64 => BooleanArray::from_unary(self.array.as_primitive::<Float64Type>(), f64::is_nan),
+            _ => return Ok(self),
+        };
+        match is_nan.true_count() {
+            0 => Ok(self),
+            _ if field.is_nullable() => Ok(nullif(&self.array, &is_nan).expect("the lengths are equal").into()),
+            _ => {
+                let row = is_nan.iter().position(|it| it == Some(true)).unwrap_or(0);
+                Err(BadCell { row, problem: format!("NaN is read as NULL: {MISSING}") })
+            }
+        }
+    }
+
     fn timestamps(readings: &[Reading], nulls: Option<NullBuffer>, field: &Field, options: &Options) -> Self {
         let instants = readings.iter().map(|reading| reading.instant_us()).collect();
         let array = PrimitiveArray::<TimestampMicrosecondType>::new(instants, nulls);
@@ -115,6 +133,7 @@ impl<'a> Column<'a> {
     pub fn convert(&self) -> Result<Converted, BadCell> {
         match self.field.data_type() {
             DataType::Timestamp(..) => Ok(Converted { labels: self.labels(self.cells)?, ..self.by_type()? }),
+            kind if kind.is_floating() => self.by_type()?.without_nans(self.field),
             _ => self.by_type(),
         }
     }

@@ -27,19 +27,24 @@ pub struct Target<'a> {
     pub field: &'a Field,
     pub options: &'a Options,
     pub markers: &'a Markers,
-    /// These are a table's stored rows, whose text is left as it is.
+    /// These are a table's stored rows, whose text and NaNs are left as they are.
     pub is_stored: bool,
 }
 
 impl Target<'_> {
     pub fn convert(&self, array: &ArrayRef) -> Result<Converted, BadCell> {
+        let converted = self.by_type(array)?;
+        if self.is_stored { Ok(converted) } else { converted.without_nans(self.field) }
+    }
+
+    fn by_type(&self, array: &ArrayRef) -> Result<Converted, BadCell> {
         let array = &decoded(array)?;
         match (array.data_type(), self.field.data_type()) {
             (DataType::Timestamp(unit, zone), DataType::Timestamp(..)) => self.timestamps(array, *unit, zone.is_some()),
             (DataType::Utf8, DataType::Utf8) => self.texts(array).map(Converted::from),
             (from, DataType::Utf8) if from.is_numeric() => self.numbers_as_text(array).map(Converted::from),
             // Its shortest text would be another double.
-            (DataType::Float32, DataType::Float64) => self.convert(&doubles(array)),
+            (DataType::Float32, DataType::Float64) => self.by_type(&doubles(array)),
             (from, to) if from.is_floating() && (to.is_integer() || to.is_decimal()) => self.exact_numbers(array),
             (DataType::Float32, to) if to.is_temporal() => refuse_lost_digits(array, self.through_text(array)?),
             (from, to) if from != to && from.is_numeric() && to.is_floating() => self.nearest_floats(array),
