@@ -1,6 +1,6 @@
 //! Arithmetic that never rounds until the end, so the order of the terms cannot matter.
 
-use std::ops::{Mul, Sub};
+use std::ops::{Add, Mul, Sub};
 
 use num_bigint::{BigInt, BigUint, Sign};
 use serde::{Deserialize, Serialize};
@@ -121,6 +121,12 @@ impl Dyadic {
         Self { mantissa: value.into(), exponent: 0 }
     }
 
+    /// It must be finite.
+    pub fn of_float(value: f64) -> Self {
+        let (mantissa, exponent) = split_float(value);
+        Self { mantissa: mantissa.into(), exponent: if mantissa == 0 { 0 } else { exponent } }
+    }
+
     pub fn is_zero(&self) -> bool {
         self.mantissa.sign() == Sign::NoSign
     }
@@ -170,6 +176,14 @@ impl Mul for &Dyadic {
 
     fn mul(self, other: Self) -> Dyadic {
         Dyadic { mantissa: &self.mantissa * &other.mantissa, exponent: self.exponent + other.exponent }
+    }
+}
+
+impl Add for Dyadic {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        self.sub(Self { mantissa: -other.mantissa, ..other })
     }
 }
 

@@ -1,6 +1,6 @@
 //! Ridge regression. Its sums of products are exact, so the equations, and with them the fit, are the same in any order.
 
-use std::ops::Range;
+use std::ops::{Add, Range};
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array, ListArray, StructArray};
@@ -17,6 +17,8 @@ use super::fold::{Fold, damaged_state, from_bytes, to_bytes};
 const INPUTS_MAX: usize = 32;
 /// An input has no say of its own if the earlier ones explain all but this share of its variance.
 const OWN_SHARE_MIN: f64 = 1e-12;
+/// An input is constant if its spread is within this share of its mean, as that of rounding is.
+const ROUNDING: f64 = 4.0 * f64::EPSILON;
 
 /// Takes `(y, inputs, penalty)`.
 #[derive(Debug)]
@@ -73,30 +75,41 @@ impl Products {
         let sum = |row: usize, column: usize| self.sums[pair(row, column)].value();
         let (count, totals) = (sum(0, 0), Vec::from_iter((0..=inputs).map(|it| sum(it + 1, 0))));
         let count_squared: Dyadic = &count * &count;
-        let covariance =
-            |a: usize, b: usize| (&count * &sum(a + 1, b + 1) - &totals[a] * &totals[b]).over(&count_squared);
-        let covariances = Vec::from_iter((0..=inputs).map(|a| Vec::from_iter((0..=a).map(|b| covariance(a, b)))));
-        if !covariances.iter().flatten().all(|it| it.is_finite()) {
+        // Each is a covariance, times the count squared.
+        let exact = (0..=inputs).flat_map(|a| (0..=a).map(move |b| (a, b)));
+        let exact = Vec::from_iter(exact.map(|(a, b)| &count * &sum(a + 1, b + 1) - &totals[a] * &totals[b]));
+        let covariances = (0..=inputs).map(|a| Vec::from_iter((0..=a).map(|b| exact[pair(a, b)].over(&count_squared))));
+        let (covariances, means) =
+            (Vec::from_iter(covariances), Vec::from_iter(totals.iter().map(|it| it.over(&count))));
+        let weights = solve(&covariances, &means, penalty);
+        if !covariances.iter().flatten().chain(&weights).all(|it| it.is_finite()) {
             return Ok(unknown);
         }
-        let weights = solve(&covariances, penalty);
-        let mean = |variable: usize| totals[variable].over(&count);
-        let intercept = weights.iter().enumerate().fold(mean(inputs), |rest, (it, weight)| rest - weight * mean(it));
-        let explained =
-            |(it, weight): (usize, &f64)| weight * (covariances[inputs][it] + penalty * weight * covariances[it][it]);
-        let unexplained = covariances[inputs][inputs] - weights.iter().enumerate().map(explained).sum::<f64>();
-        Ok(Some(Fit { weights, intercept, error: unexplained.max(0.0).sqrt() }))
+        let intercept = weights.iter().zip(&means).fold(means[inputs], |rest, (weight, mean)| rest - weight * mean);
+        let error = variance_of_misses(&exact, &weights).over(&count_squared).sqrt();
+        Ok(Some(Fit { weights, intercept, error }))
     }
 }
 
+/// It is exact, since nearly all of y's variance may cancel.
+fn variance_of_misses(covariances: &[Dyadic], weights: &[f64]) -> Dyadic {
+    let factors = Vec::from_iter(weights.iter().chain(&[-1.0]).map(|&it| Dyadic::of_float(it)));
+    let row = |a: usize| {
+        let others = (0..a).map(|b| &factors[b] * &covariances[pair(a, b)]).fold(Dyadic::whole(0), Add::add);
+        &factors[a] * &(others.clone() + others + &factors[a] * &covariances[pair(a, a)])
+    };
+    (0..factors.len()).map(row).fold(Dyadic::whole(0), Add::add)
+}
+
 /// Cholesky's method, on a lower triangle whose last row is y's. The penalty is a share of each input's variance.
-fn solve(covariances: &[Vec<f64>], penalty: f64) -> Vec<f64> {
+fn solve(covariances: &[Vec<f64>], means: &[f64], penalty: f64) -> Vec<f64> {
     let (inputs, mut lower) = (covariances.len() - 1, covariances.to_vec());
     for column in 0..inputs {
         let rest = |row: &[f64], own: &[f64]| (0..column).fold(row[column], |rest, it| rest - row[it] * own[it]);
         let (own, variance) = (lower[column].clone(), covariances[column][column]);
         let own_variance = rest(&own, &own) + penalty * variance;
-        let pivot = if own_variance > OWN_SHARE_MIN * variance { own_variance.sqrt() } else { f64::INFINITY };
+        let has_say = own_variance > OWN_SHARE_MIN * variance && variance.sqrt() > ROUNDING * means[column].abs();
+        let pivot = if has_say { own_variance.sqrt() } else { f64::INFINITY };
         lower[column][column] = pivot;
         lower[column + 1..].iter_mut().for_each(|row| row[column] = rest(row, &own) / pivot);
     }

@@ -210,6 +210,14 @@ async fn a_ridge_finds_a_plane_and_shrinks_by_its_penalty() {
 }
 
 #[tokio::test]
+async fn a_ridge_keeps_a_small_error_and_takes_rounding_for_no_signal() {
+    let rows = floats(&[-2.0, -1.0, 1.0, 2.0]);
+    // The misses are 1.5 either way, beside a slope of 2^40, which may be off by its last bit.
+    assert_eq!(one_row(&rows, "round(regr_ridge(1099511627776 * x + x * x, [x], 0)['error'], 6)").await, "1.5");
+    assert_eq!(one_row(&rows, "regr_ridge(x, [1 + x * 2.220446049250313e-16], 0.01)['weights'][1]").await, "0.0");
+}
+
+#[tokio::test]
 async fn a_ridge_has_the_same_bits_however_its_rows_are_split() {
     let rows = random_rows(1, 2000);
     assert!(one_row(&rows, "regr_ridge(x, [i, g, x * id], 0.01)").await.starts_with("{weights"));
