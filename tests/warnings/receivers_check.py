@@ -67,6 +67,7 @@ SQL = {
     "pooled": "SELECT feeder, CASE WHEN max(kw + temp) > 10 THEN true WHEN count(temp) = 2 THEN false END AS is_over"
     " FROM results.load, stations WHERE ts = window_end() GROUP BY 1",
     "tolerant": "SELECT 'all' AS feeder, max(kw) > 7 AS is_over, count(kw) AS n, 6 AS due FROM readings GROUP BY 1",
+    "total": "SELECT 'all' AS feeder, sum(n) AS n, sum(due) AS due FROM results.load GROUP BY 1",
     "recalled": "SELECT feeder, bool_or(kw = 555) AS is_over FROM results.load GROUP BY 1",
     "both": "SELECT feeder, sum(kw) + coalesce((SELECT sum(kw) FROM solar), 0) > 10 AS is_over, count(kw) AS n, 2 AS due FROM readings GROUP BY 1",
     "direct": "SELECT feeder, sum(kw) > 10 AS is_over, count(kw) AS n, 2 AS due FROM readings GROUP BY 1",
@@ -675,6 +676,21 @@ class Warnings(unittest.TestCase):
 
         eventually(is_held)
         eventually(lambda: at_alertmanager() == [("pooled", own)])
+
+    def test_an_island_gives_a_chained_result_its_share_of_the_grids(self) -> None:
+        own = WEST if leader() < 6 else NORTH
+        xorcast(f"schedule set --name total --sql total.sql --grace 1 {COUNTED}")
+        self.addCleanup(xorcast, "schedule remove --name total")
+        ask = f"schedule live --name total --node {node(FEEDERS[own])['name']} --output total.csv"
+
+        def gives(row: str) -> bool:
+            done = run(f"{ask} --window {iso(last_closed())}")
+            return not done.returncode and row in (ROOT / "total.csv").read_text()
+
+        time.sleep(4 * WINDOW_S)
+        eventually(lambda: gives("all,6,6,0\n"))
+        self.isolate(own)
+        eventually(lambda: gives("all,2,2,0.6667\n"))
 
     def test_neither_side_of_a_cut_excuses_what_the_other_may_have(self) -> None:
         own = WEST if leader() < 6 else NORTH

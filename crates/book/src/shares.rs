@@ -135,8 +135,9 @@ pub struct Usual {
 }
 
 impl Usual {
-    pub fn stated(expected: u64) -> Self {
-        Self { alike: Some(expected), other: None, moved: None }
+    /// An empty cell counts as 0, and says nothing of what is due.
+    pub fn stated(expected: u64) -> Option<Self> {
+        (expected > 0).then_some(Self { alike: Some(expected), other: None, moved: None })
     }
 }
 

@@ -86,7 +86,7 @@ impl Live {
         let mut known = BTreeMap::<String, (_, Vec<String>, bool)>::new();
         loop {
             sleep(TALLY_INTERVAL).await;
-            let schedules = self.briefing().schedules.clone();
+            let schedules = Vec::from_iter(self.briefing().counted_schedules().cloned());
             usuals
                 .lock()
                 .retain(|name, usual| schedules.iter().any(|it| it.name == *name && usual.is_for(&it.schedule)));

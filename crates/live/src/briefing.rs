@@ -79,6 +79,15 @@ impl Briefing {
         ranked.range(ranked.schedule.from).is_none()
     }
 
+    /// Those whose live results are compared with committed ones. One that reads results must say what is due, as a lookup table
+    /// below it may have moved meters.
+    pub(crate) fn counted_schedules(&self) -> impl Iterator<Item = &RankedSchedule> {
+        let says_due = |it: &&RankedSchedule| it.schedule.coverage.as_ref().is_some_and(|it| it.expected.is_some());
+        self.schedules
+            .iter()
+            .chain(self.wide_schedules.iter().filter(|it| !it.reach.results.is_empty()).filter(says_due))
+    }
+
     /// Those that read one window of readings come first.
     pub fn all_schedules(&self) -> Vec<RankedSchedule> {
         [&self.schedules[..], &self.wide_schedules].concat()
@@ -94,11 +103,13 @@ impl Briefing {
         let settings = [WARNINGS, RECEIVERS].into_iter().filter_map(|it| Some((it.to_owned(), state.setting(it)?)));
         let mut briefing = Self { schedules, wide_schedules, settings: settings.collect(), history, ..Self::default() };
         briefing.unconfirmed = state.unconfirmed_tables().into_keys().collect();
-        for RankedSchedule { name, schedule, .. } in &briefing.schedules {
+        let usual_of = |RankedSchedule { name, schedule, .. }: &RankedSchedule| {
             let version = |table: &String| Some(state.input().lookup_version(table, None)?.0);
             let lookups = Vec::from_iter(schedule.tables.iter().filter_map(version));
-            let usual = usual.get(name).filter(|it| it.is_for(schedule));
-            briefing.usual.extend(usual.map(|it| (name.clone(), it.for_lookups(&lookups))));
+            Some((name.clone(), usual.get(name).filter(|it| it.is_for(schedule))?.for_lookups(&lookups)))
+        };
+        briefing.usual = briefing.counted_schedules().filter_map(usual_of).collect();
+        for RankedSchedule { schedule, .. } in &briefing.schedules {
             let tables = schedule.tables.iter().filter_map(|name| state.input().table(name));
             briefing.tables.extend(tables.map(|table| (table.name.clone(), table)));
         }

@@ -133,6 +133,7 @@ impl Usual {
     /// what the `last` result said shows which, and where it is less than that, the larger share is given.
     pub(crate) fn stated(expected: &Tally, last: Option<&Self>, progress: f64) -> Self {
         let whole = |key| match (expected.get(key), last.and_then(|it| it.counts.get(key))) {
+            (Some(0), _) => None,
             (own, None) => own.filter(|_| progress >= 1.0),
             (Some(own), Some((before, _))) if own >= before => Some(own),
             (own, Some((before, _))) => Some(before.max((own.unwrap_or(0) as f64 / progress) as u64)),
@@ -208,9 +209,10 @@ impl Usual {
     }
 }
 
-/// A whole number of any type, since a division gives a DOUBLE.
+/// A whole number of any type, since a division gives a DOUBLE. A sum over no rows is empty, and counts nothing.
 pub fn count_in(cell: &str) -> Option<u64> {
-    cell.parse::<f64>().ok().filter(|it| *it >= 0.0 && it.fract() == 0.0).map(|it| it as u64)
+    let number = if cell.is_empty() { Some(0.0) } else { cell.parse::<f64>().ok() };
+    number.filter(|it| *it >= 0.0 && it.fract() == 0.0).map(|it| it as u64)
 }
 
 pub fn tally(output: &[u8], coverage: &Coverage) -> Result<Tally, String> {
@@ -415,7 +417,10 @@ mod tests {
     fn a_count_may_be_a_whole_number_of_any_type() {
         let coverage = Coverage { key: "k".into(), count: "n".into(), ..Coverage::default() };
         let total = |cell| super::tally(format!("k,n\na,{cell}\n").as_bytes(), &coverage).ok().map(|it| it.total());
-        assert_eq!(["2", "2.0", "2.5", "-2", "NaN", "inf"].map(total), [Some(2), Some(2), None, None, None, None]);
+        assert_eq!(
+            ["2", "2.0", "", "2.5", "-2", "NaN", "inf"].map(total),
+            [Some(2), Some(2), Some(0), None, None, None, None]
+        );
     }
 
     #[test]

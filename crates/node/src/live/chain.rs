@@ -200,7 +200,8 @@ impl Node {
         });
         let lookups =
             of.schedule.tables.iter().map(|it| (setting.briefing.lookups.get(it), setting.briefing.tables.get(it)));
-        let digest = Digest::of(&cbor::encode(&(of, window, Vec::from_iter(named), Vec::from_iter(lookups), &recall)));
+        let (named, usual) = (Vec::from_iter(named), setting.briefing.usual.get(&of.name).map(|it| &**it));
+        let digest = Digest::of(&cbor::encode(&(of, window, named, Vec::from_iter(lookups), &recall, usual)));
         let label = self.label(window, &behind, digest, recall);
         let _turn = self.chains.turn.lock().await;
         if let Some(made) = self.chains.find(digest) {

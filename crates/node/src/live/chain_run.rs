@@ -77,10 +77,11 @@ impl Node {
         let (coverage, mut due) = (schedule.coverage.clone(), Due::default());
         due.progress =
             progress(query.now_unix_ms - window.start_unix_s * 1000, schedule.window_s, &[].into(), &[].into());
+        let usual = briefing.usual.get(&of.name).filter(|it| it.is_for(schedule)).cloned();
         let compose = move || {
             let frame = |piece: &Blob| Ok(zstd::bulk::compress(&piece.read_all()?, 1)?.into());
             let frames = answer.iter().map(frame).collect::<Result<Vec<_>>>()?;
-            Ok(Figures::new(label, &frames, coverage.as_ref(), None, &mut due)?)
+            Ok(Figures::new(label, &frames, coverage.as_ref(), usual.as_deref(), &mut due)?)
         };
         self.cpu.heavy(compose).await
     }

@@ -159,9 +159,10 @@ impl Node {
         let earlier = baselines.earlier.iter().filter(|(it, _)| it.sql == job.sql).map(|(it, _)| it.clone());
         let earlier = join_all(Vec::from_iter(earlier.map(async |it| self.tally_in_reach(&it, expected).await))).await;
         let keys = BTreeSet::from_iter(earlier.iter().flatten().chain([&due]).flat_map(|it| it.keys()));
-        let share = |count, due| Evidence::of_stated(job).share(count, Usual::stated(due));
+        let share = |count, due| Evidence::of_stated(job).share(count, Usual::stated(due)?);
         let present = due.iter().map(|(key, due)| own.get(key).unwrap_or(0).min(due)).fold(0, u64::saturating_add);
-        let missing_share = share(present, due.total()).filter(|&it| it > 0.0 || keys.len() == due.len());
+        let missing_share =
+            share(present, due.total()).filter(|&it| it > 0.0 || keys.iter().all(|it| due.get(it) > Some(0)));
         let keys = keys.into_iter().map(|key| api::KeyShare {
             key: key.to_owned(),
             missing_share: own.get(key).zip(due.get(key)).and_then(|(count, due)| share(count, due)),

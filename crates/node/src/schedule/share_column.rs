@@ -150,7 +150,7 @@ impl Shares {
                 let counted = |all: &[Edition]| Vec::from_iter(all.iter().map(|it| counts.counted.contains(it)));
                 let evidence = evidence.unless_uncounted(&counted(&alike), &counted(&others));
                 let usual = match due {
-                    Some(due) => due.of(key, (window, *revision)).map(Usual::stated),
+                    Some(due) => due.of(key, (window, *revision)).and_then(Usual::stated),
                     None => Some(Usual { alike: counts.most(key, &alike), other: counts.most(key, &others), moved }),
                 };
                 let is_counted =

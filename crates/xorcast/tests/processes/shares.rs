@@ -110,6 +110,21 @@ fn the_expected_column_is_kept_when_the_key_and_the_count_are_given_again() {
     assert_eq!(feeders.shares(0, 5..20), json!([0.25, [0.5, 0.0]]));
 }
 
+#[test]
+fn a_silent_feeders_empty_count_is_0_and_takes_no_other_share_away() {
+    let sql =
+        "SELECT feeder, sum(CAST(kw AS BIGINT)) AS n, count(*) AS due FROM m LEFT JOIN r USING (meter) GROUP BY 1";
+    let feeders = Feeders::new(sql, &format!("{BY_KEY} --expected due"), 0);
+    assert_eq!(feeders.shares(0, 10..20), json!([0.5, [1.0, 0.0]]));
+}
+
+#[test]
+fn a_feeder_of_which_the_query_does_not_say_what_is_due_has_no_share() {
+    let due = "CASE feeder WHEN 'F2' THEN 10 END AS due";
+    let feeders = Feeders::new(&PLAIN.replace("AS n", &format!("AS n, {due}")), &format!("{BY_KEY} --expected due"), 0);
+    assert_eq!(feeders.shares(0, 5..20), json!([null, [null, 0.0]]));
+}
+
 /// The schedule below the roll-up has `first_sql` until the first window is rolled up. Then two meters move, and one dies.
 fn rolled_up_shares_after_a_switch(first_sql: &str) -> Vec<Value> {
     let feeders = Feeders::new(first_sql, BY_KEY, 0);
