@@ -128,7 +128,7 @@ pub type Baseline = (Job, BTreeSet<NodeId>);
 #[derive(Clone, Copy)]
 pub struct Usual {
     pub alike: Option<u64>,
-    /// Of those with other SQL or lookup tables, or of later windows. A fall from it may be their doing, so it only rules out a share of 0.
+    /// Of those with other SQL or lookup tables, or of later windows. A fall from it may be their doing, so the share is unknown if it is the highest.
     pub other: Option<u64>,
     /// So much may only have moved to another key.
     pub moved: Option<u64>,
@@ -205,6 +205,8 @@ impl Evidence {
             _ if Some(fall) <= moved && (fall > 0 || self != Self::Vouched) => None,
             Self::Vouched if Some(count) >= other => share.or(Some(0.0)),
             Self::Comparable if Some(count) >= other => share,
+            // The fall since a change may be only a part of what is missing.
+            _ if count > 0 && other > alike => None,
             _ => share.filter(|&it| it > 0.0),
         }
     }
@@ -266,5 +268,11 @@ mod tests {
         let ((job, given_up), usual) = (roll_up(true), Usual { alike: Some(300), other: None, moved: None });
         let share = |is_short, count| Evidence::of(&job, &given_up, &[&roll_up(is_short)]).share(count, usual);
         assert_eq!([share(true, 300), share(true, 150), share(false, 300)], [None, Some(0.5), Some(0.0)]);
+    }
+
+    #[test]
+    fn a_fall_since_a_change_is_no_share_while_the_count_was_higher_before_it() {
+        let share = |count, other| Evidence::Vouched.share(count, Usual { alike: Some(25), other, moved: None });
+        assert_eq!([share(24, Some(50)), share(24, Some(25)), share(0, Some(50))], [None, Some(0.04), Some(1.0)]);
     }
 }
