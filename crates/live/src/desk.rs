@@ -280,12 +280,12 @@ impl Live {
             };
             answer.ok_or(NoFigures::NoCoordinator)?
         };
-        let label = call(&ask).await?.label;
+        let first = call(&ask).await?;
         let mut fetched = self.desk.fetched.lock().await;
         let known = fetched.iter().position(|it| it.1 == ask.question).and_then(|at| fetched.remove(at)).map(|it| it.2);
         let has = known.as_ref().map(|it| it.label.id.clone()).unwrap_or_default();
-        let mut figures = match has == label.id {
-            true => Figures { label, compressed: Bytes::new() },
+        let mut figures = match has == first.label.id {
+            true => first,
             false => call(&Ask { wait_ms: 0, has: Some(has), ..ask.clone() }).await?,
         };
         if let Some(known) = known.filter(|it| it.label.id == figures.label.id) {

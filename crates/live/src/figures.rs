@@ -75,6 +75,9 @@ pub struct Figures {
     /// CSV, by zstd. In a reply it is empty if the asker has it.
     #[cbor(n(1), with = "cbor::shared")]
     pub compressed: Bytes,
+    /// With a key, so many of the first rows are the query's own. A box of 0.8.0 does not say.
+    #[cbor(n(2), default)]
+    pub own_rows: usize,
 }
 
 impl FirstLook {
@@ -95,14 +98,14 @@ impl Figures {
         due: &mut Due,
     ) -> Result<Self, NoFigures> {
         let compose = || -> std::io::Result<_> {
-            let mut csv = zstd::decode_all(&*frames.concat())?;
+            let (mut csv, mut own_rows) = (zstd::decode_all(&*frames.concat())?, 0);
             if let Some(coverage) = coverage {
                 // Figures without shares are better than none.
                 let tally = tally(&csv, coverage).ok();
                 let expected = coverage.of_expected().map(|it| crate::tally(&csv, &it).ok());
                 let stated = expected.map(|it| Some(Usual::stated(&it?, usual, due.progress)));
                 let usual = stated.as_ref().map_or(usual, Option::as_ref).filter(|_| tally.is_some());
-                csv = with_shares(&csv, &tally.unwrap_or_default(), coverage, usual, due)?;
+                (csv, own_rows) = with_shares(&csv, &tally.unwrap_or_default(), coverage, usual, due)?;
             }
             let compressed = zstd::bulk::compress(&csv, ZSTD_LEVEL)?;
             // The same files may get other shares later, and boxes that have an ID do not fetch it again.
@@ -110,6 +113,7 @@ impl Figures {
             Ok(Self {
                 label: Label { id, bytes: csv.len() as u64, ..label },
                 compressed: Bytes::copy_from_slice(&compressed),
+                own_rows,
             })
         };
         compose().map_err(|error| NoFigures::NotNow(format!("the live result cannot be written: {error}")))

@@ -252,18 +252,19 @@ pub fn progress(elapsed_ms: i64, window_s: u32, rows: &BTreeMap<NodeId, u64>, be
 }
 
 /// The CSV with one more column, and a row for each usual key that it has none of. Its own bytes stay as they are.
+/// Also gives the number of its own rows.
 pub(crate) fn with_shares(
     output: &[u8],
     tally: &Tally,
     coverage: &Coverage,
     usual: Option<&Usual>,
     due: &mut Due,
-) -> csv::Result<Vec<u8>> {
+) -> csv::Result<(Vec<u8>, usize)> {
     let share_of = usual.map(|usual| usual.judge(tally, coverage, due));
     let share = |key: &str| share_of.as_ref().and_then(|it| it(key)).map_or(String::new(), |share| share.to_string());
     let mut reader = csv::ReaderBuilder::new().has_headers(false).from_reader(output);
     let (mut header, mut row, mut text) = (csv::StringRecord::new(), csv::StringRecord::new(), Vec::new());
-    let mut start = 0;
+    let (mut start, mut own_rows) = (0, 0);
     let mut copy_up_to = |end: u64, cell: &str| {
         let line = &output[std::mem::replace(&mut start, end as usize)..end as usize];
         text.extend([line.strip_suffix(b"\n").unwrap_or(line), b",", cell.as_bytes(), b"\n"].concat());
@@ -275,6 +276,7 @@ pub(crate) fn with_shares(
     let key_column = header.iter().position(|it| it == coverage.key).unwrap_or(0);
     while reader.read_record(&mut row)? {
         copy_up_to(reader.position().byte(), &share(&row[key_column]));
+        own_rows += 1;
     }
     let mut writer = csv::Writer::from_writer(&mut text);
     for key in usual.iter().flat_map(|it| it.counts.keys()).filter(|key| tally.get(key).is_none()) {
@@ -283,7 +285,7 @@ pub(crate) fn with_shares(
     }
     writer.flush()?;
     drop(writer);
-    Ok(text)
+    Ok((text, own_rows))
 }
 
 #[cfg(test)]
@@ -396,10 +398,10 @@ mod tests {
         let usual = usual(&[(true, &[("a\n,", 100), ("dark, too", 10)])]);
         let coverage = Coverage { key: "k".into(), count: "n".into(), ..Coverage::default() };
         let output = b"missing_share,k,n\n\"\",\"a\n,\",45\n,new,1\n";
-        let text =
+        let (text, own_rows) =
             with_shares(output, &tally(&[("a\n,", 45), ("new", 1)]), &coverage, Some(&usual), &mut due(0.5)).unwrap();
         let expected = "missing_share,k,n,missing_share_1\n\"\",\"a\n,\",45,0.1\n,new,1,\n,\"dark, too\",,1\n";
-        assert_eq!(String::from_utf8(text).unwrap(), expected);
+        assert_eq!((str::from_utf8(&text), own_rows), (Ok(expected), 2));
     }
 
     #[test]
@@ -429,7 +431,7 @@ mod tests {
         let output = |count| (0..100_000).fold("k,n\n".to_owned(), |csv, key| csv + &format!("T{key},{count}\n"));
         let count = |count| super::tally(output(count).as_bytes(), &coverage).unwrap();
         let usual: Usual = cbor::decode(&cbor::encode(&Usual::stated(&count(8), None, 1.0))).unwrap();
-        let text = with_shares(output(6).as_bytes(), &count(6), &coverage, Some(&usual), &mut due(1.0)).unwrap();
+        let (text, _) = with_shares(output(6).as_bytes(), &count(6), &coverage, Some(&usual), &mut due(1.0)).unwrap();
         assert_eq!(String::from_utf8(text).unwrap().lines().filter(|it| it.ends_with(",6,0.25")).count(), 100_000);
     }
 

@@ -295,7 +295,7 @@ impl Node {
         let (own, coverage) = (figures.clone(), of.schedule.coverage.clone());
         let read = move || {
             let mut csv = Vec::new();
-            own.reader()?.read_to_end(&mut csv).map(|_| Sheet::new(Bytes::from(csv), coverage.as_ref()))
+            own.reader()?.read_to_end(&mut csv).map(|_| Sheet::new(Bytes::from(csv), own.own_rows, coverage.as_ref()))
         };
         let sheet = self.cpu.brief(read).await.map_err(|error| NoFigures::NotNow(error.to_string()))?;
         let (table, window) = (format!("{RESULTS_PREFIX}{}", of.name), figures.label.window);

@@ -17,15 +17,15 @@ pub(crate) struct Sheet {
 
 impl Sheet {
     /// Cells keep their quotes, which tell empty text from NULL.
-    pub fn new(figures: Bytes, coverage: Option<&Coverage>) -> Self {
+    pub fn new(figures: Bytes, own_rows: usize, coverage: Option<&Coverage>) -> Self {
         let places = coverage.and_then(|it| place_of(&figures, &it.key).zip(place_of(&figures, &it.count)));
         let (mut csv, mut row_shares, mut shares) = (Vec::new(), Vec::new(), BTreeMap::new());
         let Some((key, count)) = places else { return Self { csv: figures, row_shares, shares } };
         for (at, line) in lines(&figures).enumerate() {
             let cells = Vec::from_iter(cells(line));
             let Some((share, own)) = cells.split_last().filter(|it| it.1.len() > key.max(count)) else { continue };
-            let is_added = own.iter().enumerate().all(|(place, cell)| place == key || cell.is_empty());
-            if !is_added || at == 0 {
+            let is_added = at > own_rows && own.iter().enumerate().all(|(place, cell)| place == key || cell.is_empty());
+            if !is_added {
                 csv.extend([&line[..line.len() - share.len() - 1], b"\n"].concat());
             }
             if at > 0 {
@@ -59,9 +59,9 @@ mod tests {
     #[test]
     fn the_shares_and_the_rows_of_absent_keys_are_taken_out_again() {
         let coverage = Coverage { key: "k".into(), count: "n".into(), ..Coverage::default() };
-        let figures = "t,k,n,missing_share\n\"\",\"a\n,\"\"\",45,0.1\n,new,1,\n,dark,,\n";
-        let Sheet { csv, row_shares, shares } = Sheet::new(figures.into(), Some(&coverage));
-        assert_eq!((&csv[..], row_shares), (&b"t,k,n\n\"\",\"a\n,\"\"\",45\n,new,1\n"[..], vec![Some(0.1), None]));
+        let figures = "t,k,n,missing_share\n\"\",\"a\n,\"\"\",45,0.1\n,new,,\n,dark,,\n";
+        let Sheet { csv, row_shares, shares } = Sheet::new(figures.into(), 2, Some(&coverage));
+        assert_eq!((&csv[..], row_shares), (&b"t,k,n\n\"\",\"a\n,\"\"\",45\n,new,\n"[..], vec![Some(0.1), None]));
         assert_eq!(shares, [("a\n,\"".into(), Some(0.1)), ("new".into(), None), ("dark".into(), Some(1.0))].into());
     }
 }

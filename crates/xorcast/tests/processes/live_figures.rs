@@ -32,6 +32,26 @@ fn a_live_result_follows_a_file_that_is_read_again() {
     expect("n\n1\n");
 }
 
+#[test]
+fn a_row_with_nothing_but_its_key_reaches_the_schedules_that_read_it() {
+    let (site, window) = (Site::new(), Window::containing(Utc::now().timestamp() - 900, 900));
+    let time = DateTime::from_timestamp(window.start_unix_s, 0).unwrap().format("%FT%TZ");
+    site.write("r.sql", "CREATE TABLE r (ts TIMESTAMP, feeder VARCHAR, n INTEGER)");
+    site.write("s.sql", "SELECT feeder, sum(n) AS n FROM r GROUP BY 1");
+    site.write("silent.sql", "SELECT feeder, n FROM results.s WHERE n IS NULL");
+    site.write("a.csv", &format!("ts,feeder,n\n{time},F1,1\n{time},F2,\n"));
+    site.ok("cluster up --cluster c --segments 1 --nodes-per-segment 3 --threads 1");
+    site.ok("table create --cluster c --schema r.sql");
+    site.ok(&format!("ingest --cluster c --node n000 --table r --window {window} a.csv"));
+    site.ok(&format!("schedule set --cluster c --name s --sql s.sql --from {window} --key feeder --count n"));
+    site.ok(&format!("schedule set --cluster c --name silent --sql silent.sql --from {window}"));
+    eventually("the silent feeder is listed", || {
+        let mut ask =
+            site.command(&format!("schedule live --cluster c --name silent --window {window} --output o.csv"));
+        ask.output().unwrap().status.success() && site.read("o.csv") == "feeder,n\nF2,\n"
+    });
+}
+
 #[tokio::test]
 async fn a_schedule_without_live_results_is_not_found_there() {
     let site = Site::with_small_table();
