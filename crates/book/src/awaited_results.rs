@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use xorcast_model::Window;
 
+use crate::staleness::Comparison;
 use crate::{RankedSchedule, State, schedule_behind};
 
 impl State {
@@ -25,18 +26,14 @@ impl State {
 
     fn awaits_a_job(&self, of: &RankedSchedule, window: Window) -> bool {
         self.result(&of.name, window).map_or(window >= of.schedule.from, |result| {
-            let may_become_final = result.is_provisional() && !self.lacks_only_time_before_schedules(&result);
-            may_become_final || self.since_pin(&result).is_outdated
+            let found = Comparison::new(self).filed(&result);
+            (found.is_provisional && !found.lacks_only_earlier_time) || found.since.is_outdated
         })
     }
 
     /// Without any, nothing can change any more. So a roll-up that never gets better holds results no longer than readings last.
     pub(crate) fn has_readings_behind(&self, name: &str, windows: &Range<Window>) -> bool {
-        self.schedules.get(name).into_iter().flat_map(|of| &of.schedule.tables).any(|table| {
-            match schedule_behind(table) {
-                Some(below) => self.has_readings_behind(below, windows),
-                None => self.input.kept_windows(table, windows.clone()).next().is_some(),
-            }
-        })
+        let mut readings = self.tables_read_through(name).into_iter().filter(|it| schedule_behind(it).is_none());
+        readings.any(|table| self.input.kept_windows(table, windows.clone()).next().is_some())
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
-use xorcast_input::Rule;
+use xorcast_input::{Position, Rule};
 use xorcast_model::{NodeId, Object, Window};
 
 use crate::normal::Lasting;
@@ -132,6 +132,11 @@ impl State {
 
     /// A pin has only the sum over all that it reads, in which a loss in the newest window would hardly show.
     pub(crate) fn own_rows(&self, job: &Job) -> Option<u64> {
+        self.own_rows_knowing(job, &mut BTreeMap::new())
+    }
+
+    /// `known` has those of the results below that were met on other paths.
+    fn own_rows_knowing(&self, job: &Job, known: &mut BTreeMap<Position, Option<u64>>) -> Option<u64> {
         if !job.reads_other_windows() && job.pin.results.is_empty() {
             return Some(job.pin.window_rows());
         }
@@ -154,7 +159,11 @@ impl State {
             }
             let rows_of = |&(window, revision): &(_, u32)| {
                 let position = self.slot(name, window)?.position_of(revision).filter(|&it| it < job.pin.position)?;
-                self.own_rows(&self.jobs.at(position))
+                if !known.contains_key(&position) {
+                    let rows = self.own_rows_knowing(&self.jobs.at(position), known);
+                    known.insert(position, rows);
+                }
+                known[&position]
             };
             pinned.read.iter().filter(|(window, _)| (own..job.own_end()).contains(window)).map(rows_of).sum()
         });

@@ -43,12 +43,14 @@ pub struct Finished {
 impl State {
     /// Each job is judged by those before it, so they should come oldest first. This takes long, and is not for the log's thread.
     pub fn batch(&self, seen: Position, volume: Volume, mut jobs: Vec<Finished>, unix_ms: i64) -> Batch {
-        let mut trial = self.clone();
-        jobs.retain_mut(|finished| {
-            let job = trial.commit_finished(finished.clone(), unix_ms);
-            finished.yardstick = job.as_ref().and_then(|job| trial.yardstick(&job.id)).map(Box::new);
-            job.is_some()
-        });
+        let try_out = |trial: &mut Self| {
+            jobs.retain_mut(|finished| {
+                let job = trial.commit_finished(finished.clone(), unix_ms);
+                finished.yardstick = job.as_ref().and_then(|job| trial.yardstick(&job.id)).map(Box::new);
+                job.is_some()
+            });
+        };
+        self.clone().as_one_entry(|trial| trial.with_findings(try_out));
         Batch { seen, volume, jobs: cbor::encode_compressed(&jobs), unix_ms }
     }
 
@@ -63,8 +65,8 @@ impl State {
             it.submission.schedule.as_ref() == Some(&volume.schedule)
                 && own.is_some_and(|it| volume.members.contains(&it))
         };
-        let jobs =
-            Vec::from_iter(jobs.into_iter().filter(is_member).filter_map(|it| self.commit_finished(it, unix_ms)));
+        let jobs = jobs.into_iter().filter(is_member);
+        let jobs = self.with_findings(|state| Vec::from_iter(jobs.filter_map(|it| state.commit_finished(it, unix_ms))));
         let Some((first, last)) = jobs.first().zip(jobs.last()) else { return changed(false) };
         self.record(
             first.submitted.clone(),

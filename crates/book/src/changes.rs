@@ -1,6 +1,7 @@
 //! Follows a change of input to the results that it reaches, and tells of those in each schedule's feed.
 //!
 //! Whether a result is current is always worked out, by `staleness`. This only keeps track of where that need not be done.
+//! So an entry that reaches many results can leave most of them to later entries: only the feed waits for those.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -12,13 +13,18 @@ use minicbor::{Decode, Encode};
 use xorcast_input::{Rule, Touched};
 use xorcast_model::{Digest, Window, cbor};
 
+use crate::command::{Verdict, changed};
 use crate::ranges::{ALL_TIME, LATEST};
 use crate::result_tables::results_table;
 use crate::series::{Entry, Series};
+use crate::staleness::Comparison;
 use crate::{Job, PAGE_ITEMS_MAX, Refusal, Standing, State, schedule_behind, window_after};
 
 /// Input may be touched and stay the same. So each commit also looks at this many of its schedule's unsettled windows.
 const TIDIED_PER_COMMIT: usize = 2;
+/// One entry reviews results of this weight, and leaves the rest to later ones: 1,800 of a single window, or 45 that look
+/// back over four weeks of quarter hours.
+const ALLOWANCE: usize = 1 << 17;
 
 /// A place in one schedule's feed. The default is its start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -78,11 +84,43 @@ impl FromStr for Cursor {
 }
 
 /// Which results to compare with their input again.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Review {
     /// Files come by the thousand, and only the first makes a result outdated. One that cannot run again may become void.
     Current,
     All,
+}
+
+/// Some windows of a schedule that a change has reached.
+struct Reached {
+    name: String,
+    windows: BTreeSet<Window>,
+    /// Their places in [`Spread::reached`].
+    readers: Vec<usize>,
+}
+
+/// All that a change reaches. What many paths lead to is there once.
+#[derive(Default)]
+struct Spread {
+    reached: Vec<Reached>,
+    /// By name, windows and `circling`.
+    indexes: BTreeMap<(String, BTreeSet<Window>, Vec<String>), usize>,
+    /// Two schedules that have changed places have each read the other. These are such ones on the way here.
+    circling: Vec<String>,
+}
+
+/// The reviews after one change.
+struct Round {
+    review: Review,
+    done: BTreeSet<(usize, Review)>,
+    /// By query, whether it can run again.
+    can_follow: BTreeMap<Digest, bool>,
+}
+
+enum News {
+    Told(Standing),
+    /// It may turn out to be anything, so its readers are reviewed too.
+    PutOff,
 }
 
 impl State {
@@ -129,36 +167,51 @@ impl State {
         Cursor { entries: entries as u64, check: u128::from_le_bytes(digest.0) as u64 }
     }
 
-    pub(crate) fn note_touched(&mut self, touched: Touched, mut review: Review) {
+    pub(crate) fn note_touched(&mut self, touched: Touched, review: Review) {
         // A roll-up is compared with the help of what has settled, so all is unsettled first.
-        let mut reached = Vec::new();
-        touched
-            .iter()
-            .for_each(|(table, windows)| self.unsettle_readers(table, windows, &mut Vec::new(), &mut reached));
-        let mut can_follow = BTreeMap::new();
-        for (name, window) in reached.iter().flat_map(|(name, windows)| windows.iter().map(move |&it| (name, it))) {
-            self.look_for_lost_input(name, window);
-            let slot = self.series[name].slot(window);
-            let mut is_stranded = || {
-                slot.result.as_ref().is_some_and(|result| {
-                    !*can_follow
-                        .entry(result.query)
-                        .or_insert_with(|| self.can_run_again(&self.jobs.at(result.position)))
-                })
-            };
-            // No commit follows when a load vouches for an empty window again.
-            let may_revive = self.rules().has(Rule::JudgedResults)
-                && slot.told == Standing::Void
-                && slot.result.as_ref().is_some_and(|it| it.rows == 0);
-            let is_due = review == Review::All || slot.told == Standing::Current || may_revive || is_stranded();
-            if is_due && self.review_one(name, window) == Some(Standing::Void) {
-                review = Review::All;
+        let (mut spread, mut first) = (Spread::default(), Vec::new());
+        for (table, windows) in &touched {
+            first.extend(self.unsettle_readers(table, windows, &mut spread));
+        }
+        if !first.is_empty() {
+            let mut round = Round { review, done: BTreeSet::new(), can_follow: BTreeMap::new() };
+            self.with_findings(|state| state.review_reached(&first, &spread.reached, &mut round));
+        }
+    }
+
+    /// Each before its readers. Many paths may lead to one, and it comes again only once the review has widened.
+    fn review_reached(&mut self, indexes: &[usize], all: &[Reached], round: &mut Round) {
+        for &index in indexes {
+            if round.done.insert((index, round.review)) {
+                let Reached { name, windows, readers } = &all[index];
+                windows.iter().for_each(|&window| self.review_if_due(name, window, round));
+                self.review_reached(readers, all, round);
             }
+        }
+    }
+
+    fn review_if_due(&mut self, name: &str, window: Window, Round { review, can_follow, .. }: &mut Round) {
+        self.look_for_lost_input(name, window);
+        let slot = self.series[name].slot(window);
+        let mut is_stranded = || {
+            slot.result.as_ref().is_some_and(|result| {
+                !*can_follow.entry(result.query).or_insert_with(|| self.can_run_again(&self.jobs.at(result.position)))
+            })
+        };
+        // No commit follows when a load vouches for an empty window again.
+        let may_revive = self.rules().has(Rule::JudgedResults)
+            && slot.told == Standing::Void
+            && slot.result.as_ref().is_some_and(|it| it.rows == 0);
+        let is_due = *review == Review::All || slot.told == Standing::Current || may_revive || is_stranded();
+        drop(slot);
+        if is_due && matches!(self.review_or_put_off(name, window), Some(News::Told(Standing::Void) | News::PutOff)) {
+            *review = Review::All;
         }
     }
 
     pub(crate) fn note_commit(&mut self, name: &str, window: Window, job: &Job) {
         if self.choose_result(name, window, job) {
+            self.forget_findings_on(job);
             let (at, series) = (self.position, self.series_mut(name));
             let slot = series.slot_mut(window);
             slot.told = Standing::Current;
@@ -203,39 +256,86 @@ impl State {
             .collect()
     }
 
-    /// Two schedules that have changed places have each read the other, so `path` has those on the way here.
-    fn unsettle_readers(
-        &mut self,
-        table: &str,
-        windows: &BTreeSet<Window>,
-        path: &mut Vec<String>,
-        reached: &mut Vec<(String, BTreeSet<Window>)>,
-    ) {
+    /// Gives the places in `spread` of the results that read these windows themselves.
+    fn unsettle_readers(&mut self, table: &str, windows: &BTreeSet<Window>, spread: &mut Spread) -> Vec<usize> {
+        let mut indexes = Vec::new();
         for (name, runs) in self.readers_of(table, windows) {
             let slots = runs.iter().flat_map(|run| self.series[&name].slots_in(run.clone()));
             let slots =
                 slots.filter(|(_, it)| it.result.is_some() || (it.lost_revision > 0 && self.may_lack_results()));
             let own = BTreeSet::from_iter(slots.map(|(window, _)| window));
-            if !own.is_empty() && !path.contains(&name) {
-                let (table, series) = (results_table(&name), self.series_mut(&name));
-                runs.into_iter().for_each(|run| series.settled.remove(run));
-                reached.push((name.clone(), own.clone()));
-                path.push(name);
-                self.unsettle_readers(&table, &own, path, reached);
-                path.pop();
+            if own.is_empty() || spread.circling.contains(&name) {
+                continue;
             }
+            let series = self.series_mut(&name);
+            runs.into_iter().for_each(|run| series.settled.remove(run));
+            let key = (name, own, spread.circling.clone());
+            if !spread.indexes.contains_key(&key) {
+                let (name, windows, circling) = key.clone();
+                spread.circling.extend(self.schedules_below(&name).contains(&*name).then(|| name.clone()));
+                let readers = self.unsettle_readers(&results_table(&name), &windows, spread);
+                spread.circling = circling;
+                spread.indexes.insert(key.clone(), spread.reached.len());
+                spread.reached.push(Reached { name, windows, readers });
+            }
+            indexes.push(spread.indexes[&key]);
         }
+        indexes
     }
 
     pub(crate) fn review(&mut self, name: &str, mut windows: BTreeSet<Window>) {
-        windows.retain(|&window| self.review_one(name, window).is_some());
-        self.note_touched([(results_table(name), windows)].into(), Review::All);
+        self.with_findings(|state| {
+            windows.retain(|&window| state.review_or_put_off(name, window).is_some());
+            state.note_touched([(results_table(name), windows)].into(), Review::All);
+        });
+    }
+
+    /// The reviews that `work` sets off share one allowance.
+    pub(crate) fn as_one_entry<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        self.allowance = self.rules().has(Rule::BoundedEntries).then_some(ALLOWANCE);
+        let answer = work(self);
+        self.allowance = None;
+        answer
+    }
+
+    /// Whether [`crate::Command::Review`] has anything to do.
+    pub fn has_unreviewed_results(&self) -> bool {
+        self.series.values().any(|it| it.unreviewed.is_some())
+    }
+
+    /// Their readers were put off with them, so nothing spreads from here.
+    pub(crate) fn resume_reviews(&mut self) -> Verdict {
+        let names = self.series.iter().filter(|(_, it)| it.unreviewed.is_some()).map(|(name, _)| name.clone());
+        let names = names.sorted_by_cached_key(|name| self.weight_of_a_result(name));
+        let has_any = names.len() > 0;
+        self.with_findings(|state| {
+            for name in names {
+                while state.allowance != Some(0)
+                    && let Some(window) = state.series_mut(&name).take_unreviewed()
+                {
+                    state.review_or_put_off(&name, window);
+                }
+            }
+        });
+        changed(has_any)
+    }
+
+    fn review_or_put_off(&mut self, name: &str, window: Window) -> Option<News> {
+        if self.allowance == Some(0) {
+            self.slot(name, window)?.result.as_ref()?;
+            let series = self.series_mut(name);
+            series.settled.remove(window..window_after(window, 1));
+            series.put_off_review(window);
+            return Some(News::PutOff);
+        }
+        self.allowance = self.allowance.map(|left| left.saturating_sub(self.weight_of_a_result(name)));
+        self.review_one(name, window).map(News::Told)
     }
 
     /// Gives what it added to the feed.
     fn review_one(&mut self, name: &str, window: Window) -> Option<Standing> {
         let result = self.result(name, window)?;
-        let standing = Standing::from(self.since_pin(&result));
+        let standing = Standing::from(Comparison::new(self).filed(&result).since);
         let is_settled = standing == Standing::Current && self.needs_no_other(name, window, &result);
         let (at, job) = (self.position, result.pin.position);
         let series = self.series_mut(name);

@@ -130,6 +130,9 @@ pub enum Command {
         #[n(1)]
         change: crate::NormalChange,
     },
+    /// Goes on with the results that earlier entries have reached, and had no time to review. From cluster version 4 on.
+    #[n(24)]
+    Review,
     #[n(30)]
     Restore(#[n(0)] crate::RestoreStep),
     /// From cluster version 3 on. It is refused unless that version is the present one.

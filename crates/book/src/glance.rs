@@ -6,8 +6,8 @@ use minicbor::{Decode, Encode};
 use xorcast_input::{File, Totals};
 use xorcast_model::{Digest, Moment, Object, cbor};
 
-use crate::ranges::ALL_TIME;
-use crate::{Job, Pin, PinnedInput, RankedSchedule, Refusal, State, Submission, WithFiles, schedule_behind};
+use crate::findings::Kept;
+use crate::{Job, Pin, PinnedInput, RankedSchedule, Refusal, State, Submission, WithFiles};
 
 /// Of readings and lookup tables together. More are better read where they lie.
 const FETCHED_MAX: Totals = Totals { files: 200, rows: 250_000, bytes: 2 << 20 };
@@ -59,11 +59,7 @@ impl WithFiles<'_> {
         sifted: &BTreeSet<String>,
         known_pages: &BTreeSet<Digest>,
     ) -> Result<Option<Glance>, Refusal> {
-        let mut state = State { position: self.position + 1, ..self.state.clone() };
-        let in_full = submission.tables.iter().filter(|it| !it.starts_with(xorcast_model::engine::LATEST_PREFIX));
-        for name in in_full.filter_map(|table| schedule_behind(table)) {
-            state.series_mut(name).slots.unpack(submission.range.clone().unwrap_or(ALL_TIME.end..ALL_TIME.end));
-        }
+        let state = self.at_next_position();
         let pin = state.pin(&submission)?;
         state.check_roll(&submission, &pin)?;
         let stored = Vec::from_iter(pin.tables.iter().filter(|(table, _)| !pin.results.contains_key(*table)));
@@ -125,6 +121,12 @@ impl State {
 
     /// That of a [`Glance`], however large the input is.
     pub fn pin_digest(&self, submission: &Submission) -> Result<Digest, Refusal> {
-        Ok(Glance::digest(&Self { position: self.position + 1, ..self.clone() }.pin(submission)?))
+        Ok(Glance::digest(&self.at_next_position().pin(submission)?))
+    }
+
+    /// A copy to pin a job in, which is then only read.
+    fn at_next_position(&self) -> Self {
+        let findings = Kept(Some(self.findings.0.clone().unwrap_or_default()));
+        Self { position: self.position + 1, findings, ..self.clone() }
     }
 }

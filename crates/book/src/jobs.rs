@@ -7,6 +7,7 @@ use xorcast_input::{Position, Rule};
 
 use crate::command::{Verdict, check_name};
 use crate::requests::Subject;
+use crate::staleness::Comparison;
 use crate::{
     Applied, Job, JobFilter, JobState, PAGE_ITEMS_MAX, Pin, Refusal, Running, State, Submission, is_query_id,
     revision_of,
@@ -45,7 +46,8 @@ impl State {
 
     pub(crate) fn read_job(&self, position: Position) -> Job {
         let job = self.jobs.with_stats(position);
-        self.with_place(Job { since_pin: self.told_since_pin(&job), ..job })
+        let since_pin = self.as_told(&job, Comparison::new(self).filed(&job).since);
+        self.with_place(Job { since_pin, ..job })
     }
 
     pub fn has_job(&self, id: &str) -> bool {
@@ -122,17 +124,7 @@ impl State {
                 let state = JobState::Running(Running { since_unix_ms: by.unix_ms });
                 Job { attempt: job.attempt + 1, options: submission.options, engine: submission.engine, state, ..job }
             }
-            None => {
-                let pin = self.pin(&submission)?;
-                self.check_roll(&submission, &pin)?;
-                let job = Job::new(submission, pin);
-                self.check_is_kept(&job)?;
-                Job {
-                    revision: job.revision.max(self.last_revision(&job).saturating_add(1)),
-                    since_pin: self.since_pin(&job),
-                    ..job
-                }
-            }
+            None => self.study(|state| state.new_job(submission))?,
         };
         self.check_room_for(&job)?;
         if let Some((_, window)) = job.slot().filter(|_| job.attempt == 1 && !job.is_provisional()) {
@@ -145,6 +137,15 @@ impl State {
         }
         self.adopt(job.clone());
         Ok(Applied::Job(Box::new(job)))
+    }
+
+    fn new_job(&self, submission: Submission) -> Result<Job, Refusal> {
+        let pin = self.pin(&submission)?;
+        self.check_roll(&submission, &pin)?;
+        let job = Job::new(submission, pin);
+        self.check_is_kept(&job)?;
+        let revision = job.revision.max(self.last_revision(&job).saturating_add(1));
+        Ok(Job { revision, since_pin: self.since_pin(&job), ..job })
     }
 
     fn last_revision(&self, job: &Job) -> u32 {
@@ -183,6 +184,10 @@ impl State {
 
     /// Ends the job if it is running, and on the given attempt if there is one. Returns the job either way.
     pub(crate) fn end_job(&mut self, id: &str, attempt: Option<u32>, end: JobState) -> Verdict {
+        self.with_findings(|state| state.put_end(id, attempt, end))
+    }
+
+    fn put_end(&mut self, id: &str, attempt: Option<u32>, end: JobState) -> Verdict {
         let mut job = self.job(id).ok_or_else(|| Refusal::NoJob(id.to_owned()))?;
         if job.is_running() && attempt.is_none_or(|attempt| attempt == job.attempt) {
             job.state = end;
@@ -201,6 +206,7 @@ impl State {
     pub(crate) fn adopt(&mut self, job: Job) {
         self.outputs.list(job.output_objects());
         self.jobs.put(job.clone());
+        self.forget_findings_on(&job);
         let Some((name, window)) = job.slot() else { return };
         self.series_mut(name).list(&job, window);
         if job.output().is_some() {

@@ -6,8 +6,8 @@
 //! | Modules | Job |
 //! |---|---|
 //! | `job`, `gaps`, `schedule`, `command` | Values |
-//! | `packed`, `shelf`, `series`, `volumes`, `objects`, `requests` | Where jobs, each schedule's windows, outputs and revision numbers are kept |
-//! | `ranges`, `forecasts`, `staleness`, `conflicts`, `result_tables`, `bundles`, `pins`, `glance` | What a job reads, and whether that is still so |
+//! | `packed`, `shelf`, `series`, `volumes`, `objects`, `requests`, `effort` | Where jobs, each schedule's windows, outputs and revision numbers are kept |
+//! | `ranges`, `chains`, `forecasts`, `findings`, `staleness`, `conflicts`, `result_tables`, `bundles`, `pins`, `glance` | What a job reads, and whether that is still so |
 //! | `results`, `baselines`, `shares`, `yardsticks`, `reruns`, `backfills`, `troubles` | Which job is a window's result, and whether it can have another |
 //! | `changes` | Follows a change of input to the results that it reaches |
 //! | `jobs`, `batches`, `queries`, `schedules`, `backdating`, `intake`, `lost_changes`, `lost_input`, `unconfirmed`, `recovery`, `restoring`, `state` | The commands |
@@ -21,9 +21,12 @@ mod backfills;
 mod baselines;
 mod batches;
 mod bundles;
+mod chains;
 mod changes;
 mod command;
 mod conflicts;
+mod effort;
+mod findings;
 mod forecasts;
 mod former_tables;
 mod gaps;
@@ -71,6 +74,7 @@ pub use batches::{Batch, Finished};
 pub use bundles::{Bundle, Bundled, Edition, Store};
 pub use changes::{Change, Changes, Cursor};
 pub use command::{Applied, Command, RecoveryChange, Refusal, ScheduleChange};
+pub use effort::effort_of;
 pub use forecasts::Forecasts;
 pub use gaps::{GAP_WINDOWS_MAX, Gaps, ResultGaps, WindowShortfalls, describe_conflicts, describe_gap};
 pub use glance::Glance;

@@ -211,7 +211,7 @@ impl State {
                 let examined = series.feed.range(0..normal.examined_to).rev().map(|(_, entry)| *entry);
                 examined.take_while(|it| it.at >= present).any(|it| it.job == present)
             };
-            self.since_pin(&job).has_withdrawn_input || present.is_some_and(|it| it != peak.job && was_met(it))
+            self.since_pin_at(peak.job).has_withdrawn_input || present.is_some_and(|it| it != peak.job && was_met(it))
         };
         if normal.peaks.extract_if(.., is_wrong).count() > 0 {
             normal.examined_to = normal.examined_to.min(start);
@@ -237,14 +237,14 @@ impl State {
             };
             normal.peaks.iter().all(|it| it.job != position)
                 && job.slot().is_some_and(is_result)
-                && !self.since_pin(&job).has_withdrawn_input
+                && !self.since_pin_at(position).has_withdrawn_input
         })
     }
 
     /// For a result of this window.
     pub(crate) fn lasting(&self, name: &str, window: Window) -> Lasting {
         let Some(series) = self.judged_series(name) else { return Lasting::default() };
-        let is_sound = |peak: &Peak| !self.since_pin(&self.jobs.at(peak.job)).has_withdrawn_input;
+        let is_sound = |peak: &Peak| !self.since_pin_at(peak.job).has_withdrawn_input;
         let noted = self.slot(name, window).and_then(|slot| slot.peaks.clone());
         if let Some(peaks) = noted.filter(|it| it.iter().all(is_sound)) {
             return Lasting { peaks, ..Lasting::default() };

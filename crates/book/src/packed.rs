@@ -3,20 +3,24 @@
 
 use std::any::Any;
 use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::ops::{Bound, Deref, RangeBounds};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use imbl::OrdMap;
 use minicbor::encode::Write;
 use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use xorcast_model::cbor::{self, Cbor};
 
+use crate::effort;
+
 /// A block is then cut in two.
 const ITEMS_MAX: usize = 96;
 const OPEN_BLOCKS_MAX: usize = 12;
 const RECENT_BLOCKS_MAX: usize = 12;
+/// A year of quarter hours, or about 12 MB of a schedule's windows.
+const UNPACKED_BLOCKS_MAX: usize = 512;
 
 type Items<K, V> = Arc<Vec<(K, V)>>;
 type Recent = VecDeque<(Arc<[u8]>, Arc<dyn Any + Send + Sync>)>;
@@ -54,6 +58,28 @@ impl<K, V> Deref for Held<K, V> {
     }
 }
 
+/// Blocks that stay unpacked for one reader. Each goes by the address of its bytes, which it keeps in use.
+pub(crate) struct Unpacked<K, V>(Mutex<BTreeMap<usize, Opened<K, V>>>);
+
+type Opened<K, V> = (Arc<[u8]>, Items<K, V>);
+
+impl<K, V> Default for Unpacked<K, V> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<K: Item, V: Item> Unpacked<K, V> {
+    fn items(&self, block: &Block<K, V>) -> Items<K, V> {
+        let Block::Packed(bytes) = block else { return block.items() };
+        let (mut known, address) = (self.0.lock().expect("a panic ends its reader"), bytes.as_ptr().addr());
+        if known.len() >= UNPACKED_BLOCKS_MAX && !known.contains_key(&address) {
+            return block.items();
+        }
+        known.entry(address).or_insert_with(|| (bytes.clone(), block.items())).1.clone()
+    }
+}
+
 impl<K: Item, V: Item> Block<K, V> {
     fn items(&self) -> Items<K, V> {
         let bytes = match self {
@@ -88,17 +114,24 @@ impl<K: Item + Ord, V: Item> Packed<K, V> {
     }
 
     pub fn range<R: RangeBounds<K> + Clone>(&self, range: R) -> impl DoubleEndedIterator<Item = (K, Held<K, V>)> {
-        self.blocks_over(&range).flat_map(move |(_, block)| {
-            let (items, range) = (block.items(), range.clone());
-            let all = (0..items.len()).map(move |at| (items[at].0.clone(), Held(items.clone(), at)));
-            all.filter(move |(key, _)| range.contains(key))
-        })
+        self.range_through(range, None)
     }
 
-    /// For a clone that is about to read them several times.
-    pub fn unpack(&mut self, range: impl RangeBounds<K>) {
-        let open = Vec::from_iter(self.blocks_over(&range).map(|(key, it)| (key.clone(), Block::Open(it.items()))));
-        self.blocks.extend(open);
+    /// The same, for one of several passes over more blocks than a thread keeps.
+    pub fn range_through<'a, R: RangeBounds<K> + Clone>(
+        &'a self,
+        range: R,
+        unpacked: Option<&'a Unpacked<K, V>>,
+    ) -> impl DoubleEndedIterator<Item = (K, Held<K, V>)> {
+        self.blocks_over(&range).flat_map(move |(_, block)| {
+            let (items, range) = (unpacked.map_or_else(|| block.items(), |it| it.items(block)), range.clone());
+            let first = items.partition_point(|(key, _)| !(range.start_bound(), Bound::Unbounded).contains(key));
+            let end = items.partition_point(|(key, _)| (Bound::Unbounded, range.end_bound()).contains(key));
+            (first..end).map(move |at| {
+                effort::spend(1);
+                (items[at].0.clone(), Held(items.clone(), at))
+            })
+        })
     }
 
     pub fn insert(&mut self, key: K, value: V) {
@@ -215,8 +248,6 @@ impl<'b, C, K: Item + Ord, V: Item> Decode<'b, C> for Packed<K, V> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-
     use rand::prelude::*;
 
     use super::*;

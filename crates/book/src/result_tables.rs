@@ -63,11 +63,13 @@ impl State {
     pub(crate) fn results_in<'a>(&'a self, table: &str, extent: Extent) -> impl Iterator<Item = Given> + use<'a> {
         let given = schedule_behind(table).and_then(|name| self.series.get(name)).map(|series| {
             let newest = || series.slots_in(ALL_TIME).rfind(|(_, slot)| slot.result.is_some()).map(|it| it.0);
+            let unpacked = self.findings.0.as_deref().map(|it| &it.slots);
+            let slots_in = |it: Range<Window>| series.slots.range_through(it.start..it.end.max(it.start), unpacked);
             let slots = match extent.range {
                 _ if table.starts_with(LATEST_PREFIX) => {
-                    Either::Left(series.slots_in(newest().unwrap_or(ALL_TIME.end)..ALL_TIME.end))
+                    Either::Left(slots_in(newest().unwrap_or(ALL_TIME.end)..ALL_TIME.end))
                 }
-                Some(range) => Either::Left(series.slots_in(range.clone())),
+                Some(range) => Either::Left(slots_in(range.clone())),
                 None => {
                     let around = BTreeSet::from_iter(extent.windows.iter().flat_map(|&it| [it, series.containing(it)]));
                     Either::Right(around.into_iter().filter_map(|window| Some((window, series.slots.get(&window)?))))
@@ -123,18 +125,19 @@ impl State {
             if it.has_expired {
                 gaps.expired.extend((gaps.expired.len() < GAP_WINDOWS_MAX).then_some(window));
             } else if result.is_provisional || !is_settled {
-                let job = self.jobs.at(result.position);
+                let found = comparison.at(result.position);
                 let is_in_lookback = matches!(asker, Asker::Schedule) && Some(&window) < extent.windows.first();
-                let is_whole = match is_in_lookback && self.rules().has(Rule::JudgedResults) {
-                    true => self.lacks_only_time_before_schedules(&job) && !comparison.of(&job).is_void,
-                    false => comparison.is_final(&job),
+                let lacks_nothing = match is_in_lookback && self.rules().has(Rule::JudgedResults) {
+                    true => found.lacks_only_earlier_time,
+                    false => !found.is_provisional,
                 };
+                let is_whole = lacks_nothing && !found.since.is_void;
                 // A roll-up is outdated with it, and runs again. Nothing would correct any other reader.
                 let must_be_current = self.rules().has(Rule::JudgedResults) && !matches!(asker, Asker::Schedule);
                 // What was issued is a record, which is wrong only if it is void.
-                let is_behind = must_be_current && !table.starts_with(FIRST_PREFIX) && comparison.of(&job).is_outdated;
+                let is_behind = must_be_current && !table.starts_with(FIRST_PREFIX) && found.since.is_outdated;
                 lacking.provisional.extend((is_behind || !is_whole).then_some(window));
-                gaps.missing_boxes.extend(&job.pin.gaps.missing_boxes);
+                gaps.missing_boxes.extend(&found.missing_boxes);
             }
         }
         let window_s = of.schedule.window_s;
@@ -159,12 +162,13 @@ impl State {
     }
 
     /// A roll-up has no more than this for the window in which a schedule below it began.
-    pub(crate) fn lacks_only_time_before_schedules(&self, job: &Job) -> bool {
+    pub(crate) fn lacks_only_time_before_schedules(&self, job: &Job, comparison: &mut Comparison) -> bool {
         let is_too_early = |(table, lacking): (&String, &ResultGaps)| {
             let Some(of) = schedule_behind(table).and_then(|name| self.schedules.get(name)) else { return false };
             let began_within = |&window: &Window| {
-                let result = self.result(&of.name, window).filter(|it| it.pin.position < job.pin.position);
-                result.is_some_and(|it| it.is_provisional() && self.lacks_only_time_before_schedules(&it))
+                let result = self.slot(&of.name, window).and_then(|slot| Some(slot.result.as_ref()?.position));
+                let found = result.filter(|&it| it < job.pin.position).map(|it| comparison.at(it));
+                found.is_some_and(|it| it.is_provisional && it.lacks_only_earlier_time)
             };
             lacking.unreadable.is_empty()
                 && lacking.missing.last() < Some(&self.first_window(of))
@@ -200,11 +204,8 @@ impl State {
 
     /// The first window in a range for which the readings behind a schedule have, or have had, files.
     fn first_input(&self, name: &str, range: Range<Window>) -> Option<Window> {
-        let of_table = |table: &String| match schedule_behind(table) {
-            Some(source) => self.first_input(source, range.clone()),
-            None => self.input.first_filled(table, range.clone()),
-        };
-        self.schedules.get(name)?.schedule.tables.iter().filter_map(of_table).min()
+        let readings = self.tables_read_through(name).into_iter().filter(|it| schedule_behind(it).is_none());
+        readings.filter_map(|table| self.input.first_filled(table, range.clone())).min()
     }
 
     fn is_stored_in(&self, given: &Given, ids: &BTreeSet<ObjectId>) -> bool {

@@ -35,7 +35,7 @@ impl State {
         let given =
             self.slots_before(schedule, through.map_or(LATEST, |it| window_after(it, 1))).filter_map(|(_, slot)| {
                 match only_final {
-                    true => slot.last_final.filter(|&position| comparison.is_final(&self.jobs.at(position))),
+                    true => slot.last_final.filter(|&position| comparison.is_final(position)),
                     false => slot.result.as_ref().map(|result| result.position),
                 }
             });

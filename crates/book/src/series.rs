@@ -54,6 +54,9 @@ pub(crate) struct Series {
     /// From cluster version 3 on.
     #[n(14)]
     pub normal: Option<crate::Normal>,
+    /// The windows of which the feed may have yet to tell. From cluster version 4 on.
+    #[n(15)]
+    pub unreviewed: Option<Runs>,
 }
 
 /// One window of a schedule.
@@ -237,6 +240,24 @@ impl Series {
 
     pub fn settle(&mut self, window: Window) {
         self.settled.insert(self.time_of(window));
+    }
+
+    pub fn put_off_review(&mut self, window: Window) {
+        let own = self.time_of(window);
+        self.unreviewed.get_or_insert_default().insert(own);
+    }
+
+    /// Takes the newest window whose review was put off.
+    pub fn take_unreviewed(&mut self) -> Option<Window> {
+        loop {
+            let last = self.unreviewed.as_ref()?.last()?;
+            let window = self.slots_in(last.clone()).next_back().map(|(window, _)| window);
+            self.unreviewed.as_mut()?.remove(window.unwrap_or(last.start)..last.end);
+            self.unreviewed.take_if(|it| it.last().is_none());
+            if window.is_some() {
+                return window;
+            }
+        }
     }
 
     /// Up to the next window, so that neighbours join into a run.

@@ -10,7 +10,7 @@ use xorcast_model::{Digest, JobStats, cbor};
 
 use crate::packed::Packed;
 use crate::stored::{List, Map};
-use crate::{Job, JobState, is_query_id};
+use crate::{Job, JobState, effort, is_query_id};
 
 const RECENT_JOBS_MAX: usize = 1_000;
 /// A longer job would make its whole block slow to unpack.
@@ -73,6 +73,7 @@ impl Shelf {
             return Cow::Borrowed(job);
         }
         let Page { sql, job, is_compressed } = &*self.pages.get(&position).expect("a job has this position");
+        effort::spend(effort::OF_A_JOB);
         let job = if *is_compressed { cbor::decode_compressed(job) } else { cbor::decode(job) };
         Cow::Owned(Job { sql: self.sql[sql].clone(), ..job.expect("`pack` wrote it") })
     }

@@ -3,10 +3,11 @@
 //! Readings are compared by the digest of their content, and results by their windows and revisions. Neither depends on a
 //! place in the log or on the order of events, and nothing is marked when input changes. Only a table's drop leaves a mark.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use xorcast_input::{Position, Reading, Rule, WindowState};
 
+use crate::findings::{Finding, Findings};
 use crate::ranges::{ALL_TIME, Extent};
 use crate::{Job, PinnedResults, SincePin, State};
 
@@ -26,9 +27,17 @@ impl State {
         Comparison::new(self).of(job)
     }
 
+    /// The same for the job that is filed here.
+    pub(crate) fn since_pin_at(&self, position: Position) -> SincePin {
+        Comparison::new(self).at(position).since
+    }
+
     /// What readers are told. Nothing is known to have changed in an unconfirmed table, so no window runs again for that.
     pub fn told_since_pin(&self, job: &Job) -> SincePin {
-        let since = self.since_pin(job);
+        self.as_told(job, self.since_pin(job))
+    }
+
+    pub(crate) fn as_told(&self, job: &Job, since: SincePin) -> SincePin {
         let is_from_before = job.pin.gaps.doubted_tables.is_none();
         SincePin { is_outdated: since.is_outdated || (is_from_before && self.reads_unconfirmed(job)), ..since }
     }
@@ -165,12 +174,14 @@ struct Beside {
 /// Compares jobs with their input. Roll-ups share the results below them, so each of those is looked at once.
 pub(crate) struct Comparison<'a> {
     state: &'a State,
-    known: BTreeMap<Position, SincePin>,
+    findings: Arc<Findings>,
+    /// Jobs that come back from two lost histories could name each other.
+    path: Vec<Position>,
 }
 
 impl<'a> Comparison<'a> {
     pub fn new(state: &'a State) -> Self {
-        Self { state, known: BTreeMap::new() }
+        Self { state, findings: state.findings.0.clone().unwrap_or_default(), path: Vec::new() }
     }
 
     pub fn of(&mut self, job: &Job) -> SincePin {
@@ -191,7 +202,7 @@ impl<'a> Comparison<'a> {
         }
         let mut is_revised = false;
         for beside in job.pin.results.iter().flat_map(|(table, pinned)| state.results_beside(job, table, pinned)) {
-            let below = beside.position.map(|position| self.at(position)).unwrap_or_default();
+            let below = beside.position.map(|position| self.at(position).since).unwrap_or_default();
             is_revised |= beside.is_revised;
             since.add(match beside.unread_rows {
                 Some(rows) => SincePin {
@@ -213,18 +224,33 @@ impl<'a> Comparison<'a> {
     }
 
     /// Whether a result that lacked nothing may still be served as final.
-    pub fn is_final(&mut self, job: &Job) -> bool {
-        !job.is_provisional() && !self.of(job).is_void
+    pub fn is_final(&mut self, position: Position) -> bool {
+        let found = self.at(position);
+        !found.is_provisional && !found.since.is_void
     }
 
-    fn at(&mut self, position: Position) -> SincePin {
-        if let Some(&known) = self.known.get(&position) {
-            return known;
+    pub fn at(&mut self, position: Position) -> Arc<Finding> {
+        self.findings.get(position).unwrap_or_else(|| self.find_out(&self.state.jobs.at(position)))
+    }
+
+    /// For a job as the log has it now.
+    pub fn filed(&mut self, job: &Job) -> Arc<Finding> {
+        self.findings.get(job.pin.position).unwrap_or_else(|| self.find_out(job))
+    }
+
+    fn find_out(&mut self, job: &Job) -> Arc<Finding> {
+        if self.path.contains(&job.pin.position) {
+            return Arc::default();
         }
-        // Jobs that come back from two lost histories could name each other.
-        self.known.insert(position, SincePin::default());
-        let since = self.of(&self.state.jobs.at(position));
-        self.known.insert(position, since);
-        since
+        self.path.push(job.pin.position);
+        let finding = Arc::new(Finding {
+            since: self.of(job),
+            is_provisional: job.is_provisional(),
+            lacks_only_earlier_time: self.state.lacks_only_time_before_schedules(job, self),
+            missing_boxes: job.pin.gaps.missing_boxes.clone(),
+        });
+        self.path.pop();
+        self.findings.keep(job, finding.clone());
+        finding
     }
 }

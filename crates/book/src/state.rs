@@ -87,6 +87,11 @@ pub struct State {
     pub(crate) unconfirmed: Option<crate::unconfirmed::UnconfirmedTables>,
     #[n(37)]
     pub(crate) backdated: Option<crate::backdating::Backdated>,
+    #[cbor(skip)]
+    pub(crate) findings: crate::findings::Kept,
+    /// While an entry is applied, the weight of the results that it may still review. Before version 4 there is no limit.
+    #[cbor(skip)]
+    pub(crate) allowance: Option<usize>,
 }
 
 impl State {
@@ -125,7 +130,7 @@ impl State {
     pub fn apply(&mut self, command: Command) -> Result<Applied, Refusal> {
         self.position += 1;
         self.drop_overtaken_restore();
-        self.execute(command)
+        self.as_one_entry(|state| state.execute(command))
     }
 
     fn execute(&mut self, command: Command) -> Verdict {
@@ -153,6 +158,7 @@ impl State {
             Command::AddVolume(volume) => self.add_volume(volume),
             Command::ExpireResults { schedule, before } => self.expire_results(&schedule, before),
             Command::Normal { schedule, change } => self.change_normal(&schedule, change),
+            Command::Review => self.resume_reviews(),
             Command::ReplaceObject { owner, old, new } => self.replace_object(owner, &old, &new),
             Command::Condemn { ids } => Ok(self.condemn(&ids)),
             Command::SetSetting { name, replaces_version, value, by } => self.set(name, replaces_version, value, by),

@@ -70,6 +70,10 @@ impl Runs {
         self.0.contains(&window)
     }
 
+    pub fn last(&self) -> Option<Range<Window>> {
+        self.0.last().cloned()
+    }
+
     pub fn insert(&mut self, range: Range<Window>) {
         if !range.is_empty() {
             Arc::make_mut(&mut self.0).insert(range);

@@ -63,6 +63,7 @@ impl Shared {
                 () = lead.lost() => {}
                 never = holders::tend(&lead.context, &lead, &mut changed) => never,
                 never = crate::outdated_results::have_noted(lead.clone()) => never,
+                never = crate::reviews::resume(lead.clone()) => never,
             }
         }
     }

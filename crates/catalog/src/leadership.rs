@@ -43,8 +43,8 @@ impl Leadership {
     /// The same on a copy and on another thread, for a read that grows with files, windows or results. One that
     /// looks at files needs [`Self::study_files`].
     pub async fn study<T: Send + 'static>(&self, read: impl FnOnce(&State) -> T + Send + 'static) -> T {
-        let state = self.state(State::clone);
-        self.context.cpu.planning(move || read(&state)).await
+        let mut state = self.state(State::clone);
+        self.context.cpu.planning(move || state.study(read)).await
     }
 
     /// Never forwarded, so a leader that has been replaced commits nothing.

@@ -31,6 +31,7 @@ mod message;
 mod outdated_results;
 mod reads;
 mod restoring;
+mod reviews;
 mod service;
 
 pub use amnesia::GridClock;

@@ -126,7 +126,7 @@ impl Leadership {
             let read = read.clone();
             let run = move || {
                 fetched.into_iter().for_each(|(manifest, sealed)| state.unseal(&manifest, sealed));
-                (state.with_files(&*read), state)
+                (state.study(|it| it.with_files(&*read)), state)
             };
             let ((answer, needed), unsealed) = self.context.cpu.planning(run).await;
             if needed.is_empty() {

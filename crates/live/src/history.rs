@@ -69,7 +69,17 @@ pub struct Listed {
 
 /// Why a schedule has no live results, if it has none.
 pub fn obstacle(of: &RankedSchedule, all: &[RankedSchedule], history: &History) -> Option<String> {
-    if of.reach.is_one_window() {
+    first_obstacle(of, all, history, &mut BTreeSet::new())
+}
+
+/// Many paths may lead to one schedule, so `seen` has those that were met.
+fn first_obstacle<'a>(
+    of: &'a RankedSchedule,
+    all: &'a [RankedSchedule],
+    history: &History,
+    seen: &mut BTreeSet<&'a str>,
+) -> Option<String> {
+    if of.reach.is_one_window() || !seen.insert(&of.name) {
         return None;
     } else if of.reach.results.is_empty() {
         return Some(format!(
@@ -82,7 +92,7 @@ pub fn obstacle(of: &RankedSchedule, all: &[RankedSchedule], history: &History) 
         let own = history.get(table).filter(|_| is_kept).and_then(|it| it.obstacle.as_ref());
         let own = own.map(|reason| format!("schedule {:?} has no live results, since {reason}", of.name));
         match schedule_behind(table).and_then(|name| all.iter().find(|it| it.name == name)) {
-            Some(source) => own.or_else(|| obstacle(source, all, history)),
+            Some(source) => own.or_else(|| first_obstacle(source, all, history, seen)),
             None => own,
         }
     })

@@ -36,8 +36,8 @@ enum Kind {
     Threads {
         brief: ThreadPool,
         heavy: ThreadPool,
-        /// For the background, for intake and for decoding. Each is started when it is first used.
-        others: Box<[OnceLock<ThreadPool>; 3]>,
+        /// For the background, for intake, for decoding and for the scheduler. Each is started when it is first used.
+        others: Box<[OnceLock<ThreadPool>; 4]>,
         /// Likewise. The second is for the background.
         planning: Box<[OnceLock<ThreadPool>; 2]>,
     },
@@ -53,6 +53,7 @@ pub(crate) enum Work {
     Planning,
     Decoding,
     Heavy,
+    Scheduling,
 }
 
 impl Cpu {
@@ -116,6 +117,11 @@ impl Cpu {
         self.run(Work::Planning, work).await
     }
 
+    /// The scheduler's looks. They have a thread of their own, so they wait for no client, and the log does not wait for them.
+    pub async fn scheduling<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.run(Work::Scheduling, work).await
+    }
+
     /// Reading what a client has written. Nothing else waits for it, and it waits for no file or job.
     pub async fn decoding<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         self.run(Work::Decoding, work).await
@@ -136,20 +142,21 @@ impl Cpu {
                 let Some(processor) = Processor::current() else { return work() };
                 let (lane, priority) = match (kind, self.lane) {
                     (Work::Brief, _) => (Lane::First, Priority::Brief),
-                    (Work::Planning, lane) => (lane, Priority::Brief),
+                    (Work::Planning | Work::Scheduling, lane) => (lane, Priority::Brief),
                     (Work::Heavy, Lane::Background) => (Lane::Background, Priority::Background),
                     (_, lane) => (lane, Priority::Heavy),
                 };
                 processor.run((kind, lane), priority, work).await
             }
             Kind::Threads { brief, heavy, others, planning } => {
-                let [background, intake, decoding] = &**others;
+                let [background, intake, decoding, scheduling] = &**others;
                 let start = |name, niceness| move || pool(name, self.threads(), niceness);
                 let threads = match (kind, self.lane) {
                     (Work::Brief, _) => brief,
                     (Work::Planning, _) => {
                         planning[usize::from(self.is_background())].get_or_init(start("planning", 0))
                     }
+                    (Work::Scheduling, _) => scheduling.get_or_init(|| pool("scheduling", 1, 0)),
                     (Work::Decoding, _) => decoding.get_or_init(start("decoding", HEAVY_NICENESS)),
                     (Work::Heavy, Lane::First) => heavy,
                     (Work::Heavy, Lane::Intake) => intake.get_or_init(start("intake", HEAVY_NICENESS)),

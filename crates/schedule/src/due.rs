@@ -462,21 +462,18 @@ pub fn due_commands(state: &State, grid: &Grid, now_unix_ms: i64) -> Vec<Command
     pages.until_found(|| outlook.orders().commands)
 }
 
-/// The jobs that a schedule's old windows are owed now, if there are `count` of them, oldest first. They need not wait their
-/// turn, and have not failed before. The newest windows are not among them, since their outputs should be stored whole.
-pub fn backlog(
-    state: &State,
-    of: &RankedSchedule,
-    s: u8,
-    now_unix_ms: i64,
-    count: Range<usize>,
-    is_left_out: &dyn Fn(&str) -> bool,
-) -> Vec<Submission> {
+/// A schedule's old windows that may need a job, newest first. The newest windows are not among them, since their outputs
+/// should be stored whole.
+pub fn backlog_windows<'a>(state: &'a State, of: &'a RankedSchedule, now_unix_ms: i64) -> impl Iterator<Item = Window> {
+    let closed = Window::EARLIEST..Moment::new(now_unix_ms, of.schedule.window_s).open;
+    let before = state.scheduled_windows(of, closed).nth(LOOSE_WINDOWS - 1);
+    before.into_iter().flat_map(|before| state.unsettled_windows(of, before))
+}
+
+/// The jobs that these of them are owed now. They need not wait their turn, and have not failed before.
+pub fn backlog(state: &State, of: &RankedSchedule, s: u8, now_unix_ms: i64, windows: &[Window]) -> Vec<Submission> {
     let (grid, down, arrivals, pages, verdicts) = &Default::default();
     let outlook = Outlook { state, grid, down, arrivals, pages, faults_max: s.into(), verdicts, now_unix_ms };
-    let closed = Window::EARLIEST..Moment::new(now_unix_ms, of.schedule.window_s).open;
-    let Some(before) = state.scheduled_windows(of, closed).nth(LOOSE_WINDOWS - 1) else { return Vec::new() };
-    let windows = Vec::from_iter(state.unsettled_windows(of, before).take(count.end));
     let due = |&window: &Window| {
         let closed = outlook.closed_window(of, window, false);
         let ((reason, submission), history) = (outlook.submission(&closed)?, &closed.history);
@@ -486,12 +483,9 @@ pub fn backlog(
             .is_some_and(|it| !matches!(history.ending(it), Ending::Committed | Ending::Interrupted));
         let is_free =
             reason == Reason::Owed || airtime::is_free(reason < Reason::Refresh, history.jobs.iter().map(|job| &**job));
-        (is_free && (!has_failed || history.is_backfill_due()) && !is_left_out(&submission.id)).then_some(submission)
+        (is_free && (!has_failed || history.is_backfill_due())).then_some(submission)
     };
-    let enough = |all: usize| all >= count.start;
-    Some(Vec::from_iter(windows.iter().rev().filter(|_| enough(windows.len())).filter_map(due)))
-        .filter(|it| enough(it.len()))
-        .unwrap_or_default()
+    windows.iter().filter_map(due).collect()
 }
 
 /// Whether a job runs for the window, or will once its delays are over and every segment is back.

@@ -44,7 +44,7 @@ pub use admission::{Career, Queued, is_first_schedule_pressed, queue};
 pub use close::is_quiet_for;
 pub use cutoff::{Lookout, Reach};
 pub use deadline::{Deadline, is_late};
-pub use due::{backlog, due_commands};
+pub use due::{backlog, backlog_windows, due_commands};
 pub use needs::needed_input;
 
 use crate::basis::Basis;

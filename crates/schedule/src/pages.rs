@@ -6,10 +6,10 @@ use parking_lot::Mutex;
 use xorcast_catalog::{RankedSchedule, State};
 use xorcast_model::Window;
 
-/// Of a schedule's tables, in each of a look's two pages.
+/// In each of a look's two pages.
 const PAGE_WINDOWS: usize = 200;
-/// So many windows of results cost as much to check as one of readings.
-const RESULTS_PER_WINDOW: usize = 100;
+/// Of their results. A dozen that look back over four weeks of quarter hours would weigh more.
+const PAGE_WEIGHT_MAX: usize = 20_000;
 
 /// By schedule, for those that have more than one page.
 #[derive(Default)]
@@ -27,7 +27,8 @@ struct Bookmark {
 impl Pages {
     /// The newest of the windows that may need a job, and the next page of the rest. Newest first.
     pub fn turn(&self, state: &State, of: &RankedSchedule, before: Window) -> Vec<Window> {
-        let (size, mut bookmarks) = ((PAGE_WINDOWS / checking_cost(of)).max(1), self.0.lock());
+        let size = (PAGE_WEIGHT_MAX / state.weight_of_a_result(&of.name)).clamp(1, PAGE_WINDOWS);
+        let mut bookmarks = self.0.lock();
         let mut windows = Vec::from_iter(state.unsettled_windows(of, before).take(size));
         let earlier = bookmarks.remove(&of.name);
         if let Some(&first_end) = windows.get(size - 1) {
@@ -56,11 +57,4 @@ impl Pages {
             }
         }
     }
-}
-
-/// What it takes to check one of a schedule's windows, in windows of readings.
-fn checking_cost(RankedSchedule { schedule, reach, .. }: &RankedSchedule) -> usize {
-    let windows =
-        (schedule.window_s.saturating_add(reach.beyond_s()) / reach.step_s.unwrap_or(schedule.window_s)) as usize;
-    if schedule.tables.len() == reach.results.len() { windows.div_ceil(RESULTS_PER_WINDOW) } else { windows }
 }

@@ -18,7 +18,7 @@ use crate::due::{Orders, Outlook};
 use crate::lateness::Verdicts;
 use crate::pages::Pages;
 
-/// The log changes with every file, and a look at a day's windows takes a millisecond or two.
+/// The log changes with every file, and a look at a day's windows takes a millisecond or two. Long chains take longer.
 const LOOK_INTERVAL_MIN: Duration = Duration::from_millis(25);
 /// For the end of a delay, and a change in health. Around a close there is no such pause.
 const LOOK_INTERVAL_MAX: Duration = Duration::from_millis(75);
@@ -54,19 +54,26 @@ pub(crate) async fn run(scheduler: &Scheduler, mut lead: Leadership) {
     }
 }
 
-fn look<T>(
+/// It may compare thousands of results or walk a window's files, and the log must not wait for that.
+async fn look<T: Send + 'static>(
     scheduler: &Scheduler,
     lead: &Leadership,
-    Memory { arrivals, verdicts, pages }: &Memory,
+    memory: &mut Memory,
     now_unix_ms: i64,
-    read: impl FnOnce(Outlook) -> T,
+    read: fn(Outlook) -> T,
 ) -> T {
     let (grid, health, faults_max) =
         (scheduler.link.grid(), scheduler.link.health().borrow().clone(), scheduler.faults_max);
-    let down = &health.down;
-    // A look may walk a window's files, and the log must not wait for that.
-    let state = &lead.state(State::clone);
-    read(Outlook { state, grid: &grid, down, arrivals, pages, faults_max, verdicts, now_unix_ms })
+    let (mut state, own) = (lead.state(State::clone), std::mem::take(memory));
+    let work = move || {
+        let (Memory { arrivals, verdicts, pages }, grid, down) = (&own, &grid, &health.down);
+        let outlook =
+            |state: &State| read(Outlook { state, grid, down, arrivals, pages, faults_max, verdicts, now_unix_ms });
+        (state.study(outlook), own)
+    };
+    let found;
+    (found, *memory) = lead.context.cpu.scheduling(work).await;
+    found
 }
 
 fn gives_up_input(command: &Command, refused: &BTreeMap<String, Instant>) -> bool {
@@ -96,9 +103,9 @@ async fn submit_due(
     refused.retain(|_, at| at.elapsed() < RETRY_DELAY);
     let reach = || scheduler.lookout.reach(scheduler.host.least_faults_max());
     memory.verdicts.note(reach(), now_unix_ms);
-    let awaited = look(scheduler, lead, memory, now_unix_ms, |outlook| outlook.awaited());
+    let awaited = look(scheduler, lead, memory, now_unix_ms, |outlook| outlook.awaited()).await;
     memory.arrivals.note(&awaited, &scheduler.link, scheduler.faults_max, now_unix_ms);
-    let (mut orders, alarm) = look(scheduler, lead, memory, now_unix_ms, |it| (it.orders(), it.alarm()));
+    let (mut orders, alarm) = look(scheduler, lead, memory, now_unix_ms, |it| (it.orders(), it.alarm())).await;
     alarm.into_iter().for_each(|alarm| scheduler.lookout.raise(alarm));
     // To a leader that is cut off, sound files seem lost. What it proposed then would commit once it is back.
     // And a file may have been stored anew since it was judged.
@@ -108,14 +115,14 @@ async fn submit_due(
         if !is_confirmed || scheduler.lookout.may_be_cut_off(lead) {
             return;
         }
-        orders = look(scheduler, lead, memory, now_unix_ms, |outlook| outlook.orders());
+        orders = look(scheduler, lead, memory, now_unix_ms, |outlook| outlook.orders()).await;
     }
     let mut has_new_sources = false;
     for table in tables_read(&orders, refused) {
         has_new_sources |= scheduler.host.call_the_roll(lead, table).await;
     }
     if has_new_sources {
-        orders = look(scheduler, lead, memory, now_unix_ms, |outlook| outlook.orders());
+        orders = look(scheduler, lead, memory, now_unix_ms, |outlook| outlook.orders()).await;
     }
     let Orders { commands, behind } = orders;
     scheduler.lookout.note_behind(behind);

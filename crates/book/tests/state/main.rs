@@ -5,6 +5,7 @@ mod commands;
 mod edges_of_results;
 mod forecasts;
 mod jobs;
+mod long_chains;
 mod lost_input;
 mod new_sources;
 mod overtaken;

@@ -7,7 +7,7 @@ use xorcast_model::*;
 
 use crate::commands::*;
 
-const RESULTS: &str = "results.load";
+pub const RESULTS: &str = "results.load";
 
 pub fn set(name: &str, tables: &[&str], from: Window, window_s: u32, lookback_s: u32) -> Command {
     let (columns, tables) = (vec!["n".to_owned()], tables.iter().map(|&it| it.to_owned()));

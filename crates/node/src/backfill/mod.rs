@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use xorcast_catalog::{Applied, Command, Finished, Leadership, State, Submission};
 use xorcast_model::{Digest, NodeId, cbor, wire};
 use xorcast_net::Class;
-use xorcast_schedule::backlog;
+use xorcast_schedule::{backlog, backlog_windows};
 
 use self::worker::{Done, Order, Outcome};
 use crate::services::RUN_BATCH;
@@ -28,6 +28,8 @@ const BACKLOG_MIN: usize = 32;
 const BACKLOG_MAX: usize = 20_000;
 /// The log's thread takes a few dozen milliseconds over them.
 const BATCH_WINDOWS_MAX: usize = 256;
+/// The same for windows that read many others, or are read by many: see [`State::weight_of_a_commit`].
+const BATCH_WEIGHT_MAX: usize = 1 << 16;
 const BATCHES_AT_ONCE_MAX: usize = 16;
 /// Of the input of one batch.
 const BATCH_AIRTIME_MAX: Duration = Duration::from_secs(5);
@@ -52,24 +54,13 @@ async fn run(node: &Node, lead: Leadership) {
         }
         node.until_quiet(&lead, Duration::ZERO).await;
         let Ok(now_unix_ms) = node.grid_unix_ms().await else { continue };
-        let (s, skipped) = (node.policy.faults_max, left.clone());
-        let look = move |state: &State| {
-            let of_schedule =
-                |of| backlog(state, &of, s, now_unix_ms, BACKLOG_MIN..BACKLOG_MAX, &|id| skipped.contains(id));
-            state
-                .ranked_schedules()
-                .into_iter()
-                .map(of_schedule)
-                .find(|it| !it.is_empty())
-                .map(|it| (state.position(), it))
-        };
         let (began, state) = (Instant::now(), lead.state(State::clone));
-        let found = node.cpu.in_background().planning(move || look(&state)).await;
+        let (seen, found) = (state.position(), node.first_backlog(state, now_unix_ms, &left).await);
         look_time = if found.is_none() { began.elapsed().min(LOOK_INTERVAL) } else { Duration::ZERO };
-        let Some((seen, backlog)) = found else { continue };
+        let Some((backlog, size_max)) = found else { continue };
         let boxes = node.writers(Digest::of(&wire::encode(&now_unix_ms)));
         let at_once = (boxes.len() * 3 / 4).clamp(1, BATCHES_AT_ONCE_MAX);
-        let size = backlog.len().div_ceil(at_once).clamp(BACKLOG_MIN, BATCH_WINDOWS_MAX);
+        let size = backlog.len().div_ceil(at_once).max(BACKLOG_MIN).min(size_max);
         let runs = backlog.chunks(size).zip(boxes.iter().take(at_once).cycle());
         let runs =
             Vec::from_iter(runs.map(|(submissions, &runner)| node.run_batch(&lead, submissions.to_vec(), runner)));
@@ -108,6 +99,33 @@ async fn run(node: &Node, lead: Leadership) {
 }
 
 impl Node {
+    /// The jobs of the first schedule that has a backlog, oldest first, and how many fit in a batch. Other work on the
+    /// background's threads gets its turn after each batch's worth.
+    async fn first_backlog(
+        &self,
+        state: State,
+        now_unix_ms: i64,
+        left: &BTreeSet<String>,
+    ) -> Option<(Vec<Submission>, usize)> {
+        let (cpu, s) = (self.cpu.in_background(), self.policy.faults_max);
+        for of in state.ranked_schedules() {
+            let (copy, own) = (state.clone(), of.clone());
+            let list = move || Vec::from_iter(backlog_windows(&copy, &own, now_unix_ms).take(BACKLOG_MAX));
+            let (windows, mut jobs) = (cpu.planning(list).await, Vec::new());
+            let size_max = (BATCH_WEIGHT_MAX / state.weight_of_a_commit(&of.name)).clamp(1, BATCH_WINDOWS_MAX);
+            for piece in windows.chunks(size_max).filter(|_| windows.len() >= BACKLOG_MIN) {
+                let (mut copy, own, piece) = (state.clone(), of.clone(), piece.to_vec());
+                jobs.extend(cpu.planning(move || copy.study(|it| backlog(it, &own, s, now_unix_ms, &piece))).await);
+            }
+            jobs.retain(|it| !left.contains(&it.id));
+            if jobs.len() >= BACKLOG_MIN {
+                jobs.reverse();
+                return Some((jobs, size_max));
+            }
+        }
+        None
+    }
+
     /// Gives the jobs that have run, their volume, and the IDs of those that cannot run so. Any others did not fit in.
     async fn run_batch(
         &self,

@@ -67,7 +67,11 @@ pub(super) struct Setting {
     pub all: Vec<RankedSchedule>,
     pub now_unix_ms: i64,
     pages: BTreeSet<PageId>,
+    /// By schedule and window, since many paths may lead to one.
+    asked: parking_lot::Mutex<BTreeMap<(String, Window), Arc<Answer>>>,
 }
+
+type Answer = tokio::sync::OnceCell<Result<Arc<Made>, NoFigures>>;
 
 impl Chains {
     fn find(&self, digest: Digest) -> Option<Arc<Made>> {
@@ -88,10 +92,18 @@ impl Chains {
 }
 
 impl Made {
-    /// Itself, and all that is behind it.
+    /// Itself, and all that is behind it. Each comes once.
     pub fn chain(&self) -> Vec<&Self> {
-        let behind = self.recipe.iter().flat_map(|it| &it.behind);
-        [self].into_iter().chain(behind.flat_map(|it| it.chain())).collect()
+        let (mut chain, mut next) = (vec![self], 0);
+        while let Some(made) = chain.get(next) {
+            for below in made.recipe.iter().flat_map(|it| &it.behind) {
+                if !chain.iter().any(|&it| std::ptr::eq(it, &**below)) {
+                    chain.push(below);
+                }
+            }
+            next += 1;
+        }
+        chain
     }
 }
 
@@ -116,7 +128,8 @@ impl Node {
     pub(crate) async fn made_live(&self, name: &str, window: Option<Window>) -> Result<Arc<Made>, NoFigures> {
         let (briefing, now_unix_ms) = (self.live.briefing(), self.best_unix_ms());
         let pages = if briefing.history.is_empty() { [].into() } else { self.live.pages_kept(&briefing.history).await };
-        let setting = Setting { all: briefing.all_schedules(), briefing, now_unix_ms, pages };
+        let setting =
+            Setting { all: briefing.all_schedules(), briefing, now_unix_ms, pages, asked: Default::default() };
         let of = setting.schedule(name)?;
         if let Some(reason) = xorcast_live::obstacle(of, &setting.all, &setting.briefing.history) {
             return Err(NoFigures::Invalid(reason));
@@ -143,13 +156,12 @@ impl Node {
         of: &'a RankedSchedule,
         window: Window,
     ) -> BoxFuture<'a, Result<Arc<Made>, NoFigures>> {
-        async move {
-            match of.reach.is_one_window() {
-                true => self.make_plain(setting, of, window).await,
-                false => self.make_chained(setting, of, window).await,
-            }
-        }
-        .boxed()
+        let answer = setting.asked.lock().entry((of.name.clone(), window)).or_default().clone();
+        let make = async move || match of.reach.is_one_window() {
+            true => self.make_plain(setting, of, window).await,
+            false => self.make_chained(setting, of, window).await,
+        };
+        async move { answer.get_or_init(make).await.clone() }.boxed()
     }
 
     async fn make_plain(&self, setting: &Setting, of: &RankedSchedule, window: Window) -> Result<Arc<Made>, NoFigures> {

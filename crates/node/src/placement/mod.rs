@@ -42,7 +42,7 @@ async fn review_after_jobs(node: &Node, lead: Leadership) {
     let mut reviewed = None;
     loop {
         sleep(REVIEW_POLL).await;
-        let latest = lead.state(|state| state.jobs(&survey::committed(), None, 1)).pop().map(|job| job.pin.position);
+        let latest = lead.state(|state| state.latest_jobs().find(|it| it.output().is_some()).map(|it| it.pin.position));
         if latest != reviewed {
             reviewed = latest;
             if let Err(error) = node.review_placement().await {

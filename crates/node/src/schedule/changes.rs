@@ -25,8 +25,12 @@ impl Watch for Feed {
     type Found = ();
     type Memory = ();
 
-    fn look(&self, state: &State, (): &mut ()) -> Option<()> {
-        state.has_changes(&self.schedule, self.after).then_some(())
+    fn has_news(&self, state: &State, (): &mut ()) -> bool {
+        state.has_changes(&self.schedule, self.after)
+    }
+
+    fn look(&self, _: &State) -> Option<()> {
+        Some(())
     }
 }
 

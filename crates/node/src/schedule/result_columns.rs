@@ -11,7 +11,8 @@ use xorcast_schedule::ResultColumns;
 use super::result_notes;
 use crate::{ErrorKind, Node, Result};
 
-const KNOWN_MAX: usize = 64;
+/// A chain of more schedules than this is planned anew for each request.
+const KNOWN_MAX: usize = 512;
 
 /// By the digest of all that they depend on. Each takes a plan to work out.
 #[derive(Default)]
@@ -112,11 +113,25 @@ impl Node {
         all: &[RankedSchedule],
         tables: &Query,
     ) -> Result<Vec<String>> {
+        self.columns_knowing(of, all, tables, &mut BTreeMap::new()).await
+    }
+
+    /// Many paths may lead to one schedule, so `known` has the columns of those that were met.
+    async fn columns_knowing(
+        &self,
+        of: &RankedSchedule,
+        all: &[RankedSchedule],
+        tables: &Query,
+        known: &mut BTreeMap<String, Vec<String>>,
+    ) -> Result<Vec<String>> {
         let mut results = of.reach.results.clone();
         for (table, kept) in &mut results {
             if let Some(below) = all.iter().find(|it| schedule_behind(table) == Some(&it.name)) {
-                let present = unless_invalid(Box::pin(self.columns_of_sql(below, all, tables)).await)?;
-                *kept = result_notes::with_roundings(kept, &present);
+                if !known.contains_key(&below.name) {
+                    let present = unless_invalid(Box::pin(self.columns_knowing(below, all, tables, known)).await)?;
+                    known.insert(below.name.clone(), present);
+                }
+                *kept = result_notes::with_roundings(kept, &known[&below.name]);
             }
         }
         let mut query = Query { sql: of.schedule.sql.clone(), format: of.schedule.format, ..tables.clone() };

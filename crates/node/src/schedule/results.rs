@@ -46,10 +46,12 @@ impl Watch for Wanted {
     type Found = Job;
     type Memory = Option<Option<Position>>;
 
-    fn look(&self, state: &State, last_ended: &mut Self::Memory) -> Option<Job> {
-        let has_news = last_ended.replace(state.last_ended()) != Some(state.last_ended());
-        let newest = has_news.then(|| state.results(&self.schedule, self.window, self.only_final, 1).pop())?;
-        newest.filter(|job| self.is_met_by(job))
+    fn has_news(&self, state: &State, last_ended: &mut Self::Memory) -> bool {
+        last_ended.replace(state.last_ended()) != Some(state.last_ended())
+    }
+
+    fn look(&self, state: &State) -> Option<Job> {
+        state.results(&self.schedule, self.window, self.only_final, 1).pop().filter(|job| self.is_met_by(job))
     }
 }
 

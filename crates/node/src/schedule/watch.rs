@@ -1,5 +1,6 @@
 //! Waits at the leader until its state has something, so that the entry that brings it wakes the request.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -18,10 +19,13 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 pub(super) trait Watch: Cbor + Send + Sync + 'static {
     const SERVICE: Service;
     type Found: Cbor + Send;
-    /// What one look leaves for the next. The log changes with every file, so most looks must cost next to nothing.
+    /// What one glimpse leaves for the next.
     type Memory: Default + Send;
 
-    fn look(&self, state: &State, memory: &mut Self::Memory) -> Option<Self::Found>;
+    /// Whether a look could find anything. The log waits for this at every entry, so it must cost next to nothing.
+    fn has_news(&self, state: &State, memory: &mut Self::Memory) -> bool;
+
+    fn look(&self, state: &State) -> Option<Self::Found>;
 }
 
 /// What is committed is final, so even a leader that has been replaced may tell of it.
@@ -30,10 +34,13 @@ pub(super) fn serve<W: Watch>(node: &Node) {
     node.link.serve(W::SERVICE, move |_, request| {
         let lead = catalog.lead().now_or_never();
         let watch = async move {
-            let (mut lead, watch) = (lead?, cbor::decode::<W>(&request).ok()?);
+            let (mut lead, watch) = (lead?, Arc::new(cbor::decode::<W>(&request).ok()?));
             let (mut lost, mut memory) = (std::pin::pin!(lead.lost()), W::Memory::default());
             loop {
-                if let Some(found) = lead.state(|state| watch.look(state, &mut memory)) {
+                let own = watch.clone();
+                if lead.state(|state| watch.has_news(state, &mut memory))
+                    && let Some(found) = lead.study(move |state| own.look(state)).await
+                {
                     return Some(found);
                 }
                 tokio::select! { biased;

@@ -1,0 +1,114 @@
+//! The work that a change of input makes, where many results read many others. It is counted, and not timed.
+
+use xorcast_book::*;
+use xorcast_input::Rules;
+use xorcast_model::*;
+
+use crate::commands::*;
+use crate::roll_ups::{RESULTS, load, run, set, withdraw};
+
+const CHAIN: [&str; 3] = ["load", "forecast", "overload"];
+
+/// A forecast that looks back over so many windows of `load`, and an alert on it. Each has a result for every window.
+fn history(windows: i64, lookback: i64) -> State {
+    let forecast = set("forecast", &[RESULTS], nth(0), 900, lookback as u32 * 900);
+    let mut state = after([load(nth(0)), forecast, set("overload", &["results.forecast"], nth(0), 900, 0)]);
+    for index in 0..windows {
+        apply(&mut state, vouched(nth(index), index as u64));
+        CHAIN.iter().for_each(|name| _ = run(&mut state, name, nth(index)));
+    }
+    state
+}
+
+/// One file with a row of each window.
+fn correction(windows: i64) -> Command {
+    let parts = (0..windows).map(|index| (nth(index), File { objects: Vec::new(), ..file(0, 1 << 20) }));
+    intake(Intake::Deliver(delivery("late", parts.collect())))
+}
+
+/// Of this entry, and of each that goes on with its reviews.
+fn efforts(state: &mut State, command: Command) -> Vec<usize> {
+    let (mut next, mut efforts) = (Some(command), Vec::new());
+    while let Some(command) = next {
+        efforts.push(effort_of(|| state.apply(command).unwrap()).1);
+        next = state.has_unreviewed_results().then_some(Command::Review);
+    }
+    efforts
+}
+
+/// What the feed last said of each window.
+fn told(state: &State, name: &str) -> std::collections::BTreeMap<Window, Option<Standing>> {
+    let page = |after| state.changes(name, after, usize::MAX).unwrap().filter(|it| !it.changes.is_empty());
+    let pages = std::iter::successors(page(Cursor::default()), |it| page(it.cursor));
+    pages.flat_map(|it| it.changes).map(|it| (it.window, it.standing)).collect()
+}
+
+#[test]
+fn twice_the_history_makes_a_correction_at_most_twice_the_work() {
+    let cost = |windows, lookback| {
+        let mut state = history(windows, lookback);
+        let efforts = efforts(&mut state, correction(windows));
+        for name in CHAIN {
+            let standings = Vec::from_iter(told(&state, name).into_values());
+            assert_eq!(standings, vec![Some(Standing::Outdated); windows as usize], "{name}");
+        }
+        (*efforts.iter().max().unwrap(), efforts.iter().sum::<usize>())
+    };
+    // Both take several entries, each of which begins without findings.
+    let [(_, short), (_, long)] = [cost(1_200, 20), cost(2_400, 20)];
+    assert!(long * 10 <= short * 23, "in all, {short} and {long}");
+    let [(short, _), (long, _)] = [cost(300, 300), cost(600, 600)];
+    assert!(long * 10 <= short * 23, "for one entry with twice the lookback too, {short} and {long}");
+}
+
+/// Version 3 has no allowance, and a voter of this release may have to replay such an entry.
+#[test]
+fn an_entry_of_version_3_unpacks_a_result_once_for_all_its_readers() {
+    let mut state = history(300, 300);
+    state.set_rules(Rules::V3);
+    let [effort] = efforts(&mut state, correction(300))[..] else { panic!("a review was put off") };
+    let pairs = 300 * 300 / 2;
+    assert!(effort < 5 * pairs, "{effort}");
+}
+
+#[test]
+fn reviews_that_were_put_off_tell_what_they_would_have_told_at_once() {
+    let (mut late, mut at_once) = (history(400, 400), history(400, 400));
+    at_once.set_rules(Rules::V3);
+    for state in [&mut late, &mut at_once] {
+        apply(state, [correction(400), Command::Review, withdraw(nth(100), 100)]);
+        run(state, "load", nth(200));
+    }
+    assert!(late.has_unreviewed_results());
+    assert!(late.result("overload", nth(399)).is_some_and(|it| late.since_pin(&it).is_void), "readers know at once");
+    let mut late: State = cbor::decode(&cbor::encode(&late)).unwrap();
+    efforts(&mut late, Command::Review);
+    assert_eq!(CHAIN.map(|it| told(&late, it)), CHAIN.map(|it| told(&at_once, it)));
+    assert_eq!(told(&late, "overload")[&nth(399)], Some(Standing::Void));
+}
+
+#[test]
+fn a_ladder_of_schedules_is_walked_by_its_rungs_and_not_by_its_paths() {
+    let cost = |rungs: usize, rules| {
+        let mut state = after([load(nth(0))].into_iter().chain(vouched(nth(1), 1)));
+        state.set_rules(rules);
+        let names = Vec::from_iter(["load".to_owned()].into_iter().chain((1..rungs).map(|it| format!("s{it}"))));
+        let tables = Vec::from_iter(names.iter().map(|it| format!("results.{it}")));
+        for at in 1..rungs {
+            let below = Vec::from_iter(tables[at.saturating_sub(4)..at].iter().map(|it| &**it));
+            apply(&mut state, [set(&names[at], &below, nth(0), 900, 900)]);
+        }
+        names.iter().for_each(|name| _ = run(&mut state, name, nth(1)));
+        let top = names.last().unwrap();
+        let ((), effort) = effort_of(|| {
+            apply(&mut state, [push(nth(1), file(0, 2))]);
+            state.next_baselines(top);
+        });
+        assert_eq!(told(&state, top)[&nth(1)], Some(Standing::Outdated));
+        effort
+    };
+    for rules in [Rules::V3, Rules::default()] {
+        let [short, long] = [8, 16].map(|rungs| cost(rungs, rules));
+        assert!(long * 10 <= short * 25, "{short} and {long}");
+    }
+}
