@@ -75,6 +75,15 @@ impl Gaps {
         *self == Self::default()
     }
 
+    /// Whether it may lack some shortfalls or refused files, which are then no ground for a decision.
+    pub fn is_cut(&self) -> bool {
+        self.listed_shortfalls().max(self.refused_files.len()) >= SHORTFALLS_MAX
+    }
+
+    fn listed_shortfalls(&self) -> usize {
+        self.shortfalls.iter().map(|it| it.sources.len()).sum()
+    }
+
     pub fn left_out_of(&self, table: &str) -> LeftOut<'_> {
         LeftOut { segments: &self.left_out, files: self.left_out_files.get(table) }
     }
@@ -103,7 +112,7 @@ impl Gaps {
         self.refused_files.extend(refused_files.into_iter().take(SHORTFALLS_MAX - self.refused_files.len()));
         if !sources.is_empty() {
             self.missing_boxes.extend(sources.iter().filter_map(|(_, shortfall)| shortfall.via));
-            sources.truncate(SHORTFALLS_MAX - self.shortfalls.iter().map(|it| it.sources.len()).sum::<usize>());
+            sources.truncate(SHORTFALLS_MAX - self.listed_shortfalls());
         }
         if !sources.is_empty() {
             self.shortfalls.push(WindowShortfalls { table: table.to_owned(), window, sources });

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use xorcast_input::Rule;
+use xorcast_input::{Rule, Wholeness};
 use xorcast_model::Window;
 
 use crate::{Bounds, GAP_WINDOWS_MAX, Gaps, Job, RANGE_WINDOWS_MAX, ResultGaps, State, schedule_behind, window_after};
@@ -112,9 +112,9 @@ impl State {
                     }
                 }
             } else if self.input.window_s(table) > 0 {
-                for window in self.windows_read(table, extent.windows, extent.range.filter(|_| !is_query)) {
-                    let matters = own.is_none_or(|it| it.iter().any(|range| range.contains(&window)));
-                    if matters && (tables.len() == 1 || !self.is_part_of_another(table, window, extent.windows)) {
+                let extent = Extent { range: extent.range.filter(|_| !is_query), ..extent };
+                for window in self.windows_owed(table, tables, extent) {
+                    if own.is_none_or(|it| it.iter().any(|range| range.contains(&window))) {
                         gaps.add(
                             table,
                             window,
@@ -125,6 +125,25 @@ impl State {
             }
         }
         Gaps { doubted_tables: self.doubted_tables(tables, extent), ..gaps }
+    }
+
+    /// All that a scheduled job would lack in each window of its readings. [`Gaps`] may have only a part of that.
+    pub fn wholeness_in(
+        &self,
+        tables: &BTreeSet<String>,
+        window: Window,
+        range: Option<&Range<Window>>,
+    ) -> Vec<Wholeness> {
+        let extent = Extent { windows: &[window].into(), range };
+        let readings = tables.iter().filter(|it| schedule_behind(it).is_none() && self.input.window_s(it) > 0);
+        let windows = readings.flat_map(|table| self.windows_owed(table, tables, extent).map(move |it| (table, it)));
+        windows.map(|(table, window)| self.input.wholeness(table, window, true)).collect()
+    }
+
+    /// Those of one of a job's tables.
+    fn windows_owed(&self, table: &str, all: &BTreeSet<String>, extent: Extent) -> impl Iterator<Item = Window> {
+        let read = self.windows_read(table, extent.windows, extent.range).into_iter();
+        read.filter(move |&window| all.len() == 1 || !self.is_part_of_another(table, window, extent.windows))
     }
 
     /// Whoever submits a job by hand vouches for a table without receipts. Nobody can do that for a window that is still open.

@@ -14,7 +14,7 @@ use xorcast_net::Urgency;
 
 use crate::RECENT_WINDOWS;
 use crate::close::{Nearness, nearness};
-use crate::deadline::is_belated;
+use crate::deadline::{Deadline, is_belated};
 
 /// Jobs share the boxes' memory and the segments' airtime, so more at once would only make each slower. Scheduled jobs
 /// have this many places of their own.
@@ -23,9 +23,6 @@ const JOBS_AT_ONCE_MAX: usize = 2;
 const WAIT_MAX: Duration = Duration::from_secs(30);
 /// A job that has run for so long is a long one.
 const TRIAL: Duration = Duration::from_secs(2);
-/// For so long a final job runs beside its window's first. That is enough if rounds have done the most, and it is all
-/// that a long first job has to share.
-const BESIDE_MAX: Duration = Duration::from_secs(5);
 /// A map goes on when its job is suspended, so a large job would take more than its trial.
 const TRIAL_BYTES_MAX: u64 = 32 << 20;
 
@@ -88,14 +85,26 @@ pub fn queue<'a>(state: &'a State, now_unix_ms: Option<i64>, career: impl Fn(&Jo
         Queued { job, place, is_pressing, is_admitted: false, is_urgent, is_belated_revision, career }
     };
     let (waiting, jobs): (Vec<_>, Vec<_>) = state.running_jobs().map(queued).partition(|it| it.career.is_waiting);
-    let (behind, mut jobs): (Vec<_>, Vec<_>) = jobs.into_iter().partition(|it| it.career.is_behind);
+    let (behind, jobs): (Vec<_>, Vec<_>) = jobs.into_iter().partition(|it| it.career.is_behind);
+    let finals = Vec::from_iter(jobs.iter().map(|it| it.job).filter(|it| it.revision > 1 && !it.is_provisional()));
+    let yields = |it: &Queued| schedules.get(it.place).is_some_and(|of| finals.iter().any(|to| yields(of, it.job, to)));
+    let (yielding, mut jobs): (Vec<_>, Vec<_>) = jobs.into_iter().partition(yields);
     let is_closing = |it| now_unix_ms.is_some_and(|now| nearness(state, it, now) == Nearness::Closing);
     let closing = schedules.iter().position(is_closing);
     admitted(&jobs, &schedules, closing).into_iter().for_each(|index| jobs[index].is_admitted = true);
     on_trial(&jobs).filter(|_| closing.is_none()).into_iter().for_each(|index| jobs[index].is_admitted = true);
     let is_admitted = closing.is_none() && !jobs.iter().any(|it| it.is_pressing);
-    jobs.extend(behind.into_iter().map(|it| Queued { is_admitted, ..it }).chain(waiting));
+    jobs.extend(behind.into_iter().map(|it| Queued { is_admitted, ..it }).chain(waiting).chain(yielding));
     jobs
+}
+
+/// A window's first job makes way for its final one, which mostly takes over its work. It goes on beside that one only if it
+/// has already taken longer than the deadline leaves: to begin again could then cost the result in time.
+fn yields(of: &RankedSchedule, first: &Job, to: &Job) -> bool {
+    first.slot().filter(|&it| Some(it) == to.slot() && first.revision < to.revision).is_some_and(|(_, window)| {
+        let deadline_unix_ms = window.close_unix_ms(of.schedule.window_s) + Deadline::of(&of.schedule).ms;
+        to.submitted.unix_ms - first.submitted.unix_ms < deadline_unix_ms - to.submitted.unix_ms
+    })
 }
 
 /// From just before its window closes until it has a result, unless that is overdue.
@@ -139,9 +148,7 @@ fn admitted(jobs: &[Queued], schedules: &[RankedSchedule], closing: Option<usize
     let oldest = [&scheduled, &queries].map(|kind| kind.iter().copied().find(|&it| Some(it) != front));
     let overdue =
         oldest.into_iter().flatten().filter(|&it| jobs[it].career.age >= patience && !(place == 0 && keeps_up));
-    let is_beside = |&it: &usize| {
-        front.is_some_and(|front| jobs[front].job.slot() == jobs[it].job.slot()) && jobs[it].career.has_run < BESIDE_MAX
-    };
+    let is_beside = |&it: &usize| front.is_some_and(|front| jobs[front].job.slot() == jobs[it].job.slot());
     let beside = scheduled.iter().copied().filter(is_beside);
     front.into_iter().chain(beside).chain(best.filter(|&it| jobs[it].place < place)).chain(overdue).collect()
 }

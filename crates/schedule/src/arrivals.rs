@@ -3,16 +3,17 @@
 //! All of this is guesswork. It decides when a job starts, and never what its result is called.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 use xorcast_catalog::Schedule;
 use xorcast_model::{NodeId, Window};
 use xorcast_net::Link;
-use xorcast_vault::is_storing_input;
+use xorcast_vault::idle_among;
 
 use crate::backlogs::Backlogs;
 use crate::deadline::{Deadline, grace_ms};
@@ -21,10 +22,12 @@ use crate::progress::Progress;
 /// Files are still flowing until none has come for this many of their usual intervals, or for the next, if that is more.
 const QUIET_INTERVALS: i64 = 4;
 const QUIET_MS_MIN: i64 = 1_000;
-/// No box is given up on for so long while it says that it is delivering. A job without its file would only make more work.
-const STORING_TIME_MAX: Duration = Duration::from_secs(8);
-const STORING_ANSWER_WAIT: Duration = Duration::from_secs(1);
-const STORING_ASK_INTERVAL: Duration = Duration::from_millis(300);
+/// For the answers to one question. It doubles whenever some have not come, so the slowest box is heard in the end.
+const ANSWER_WAIT: Duration = Duration::from_secs(1);
+const ASK_INTERVAL: Duration = Duration::from_millis(300);
+/// The pause before each question. Of hundreds of boxes, one always has empty hands for a moment between two files.
+const TWICE: &[Duration] = &[Duration::ZERO, Duration::from_millis(50)];
+const ONCE: &[Duration] = &[Duration::ZERO];
 
 /// What a window that has just closed, and has no job yet, lacks from boxes that are up.
 pub(crate) struct Awaited {
@@ -38,29 +41,41 @@ pub(crate) struct Awaited {
 
 #[derive(Default)]
 struct Flow {
-    /// After the grace, no box joins these, so that collectors which are merely late cannot prolong the wait.
+    /// Those that receipts name. After the grace, no box joins these, so that collectors which are merely late cannot prolong the wait.
     files: BTreeMap<NodeId, u32>,
     arrivals: i64,
     last_arrival_unix_ms: i64,
     is_flowing: bool,
-    /// From when the flow first seems to have ended, until each of the last boxes has said that it is storing nothing.
-    storing: Option<AbortOnDropHandle<()>>,
+    /// From when the flow first seems to have ended, of all that still owe anything then.
+    inquiry: Option<(Unheard, AbortOnDropHandle<()>)>,
     progress: Progress,
 }
 
-async fn while_storing(link: Link, node: NodeId) {
-    let asking = async {
-        while timeout(STORING_ANSWER_WAIT.mul_f64(link.slowness()), is_storing_input(&link, node)).await == Ok(true) {
-            sleep(STORING_ASK_INTERVAL).await;
+/// The boxes that have yet to say that they have nothing on its way.
+type Unheard = Arc<Mutex<BTreeSet<NodeId>>>;
+
+/// Silence is no answer. Only the window's time limit ends the wait for a box that is up, and delivers or says nothing.
+async fn until_all_are_idle(link: Link, unheard: Unheard, pauses: &[Duration]) {
+    let mut wait = ANSWER_WAIT.mul_f64(link.slowness());
+    loop {
+        let (mut idle, began) = (Vec::from_iter(unheard.lock().iter().copied()), Instant::now());
+        for &pause in pauses {
+            sleep(pause).await;
+            idle = idle_among(&link, &idle).take_until(sleep(wait)).collect().await;
         }
-    };
-    _ = timeout(STORING_TIME_MAX, asking).await;
+        idle.iter().for_each(|node| _ = unheard.lock().remove(node));
+        if unheard.lock().is_empty() {
+            return;
+        }
+        wait *= if began.elapsed() >= wait { 2 } else { 1 };
+        sleep(ASK_INTERVAL).await;
+    }
 }
 
 /// At a close every box is busy, and the last few are the busiest. So slow answers alone say nothing of their files.
 async fn until_slow_with_empty_hands(link: Link, node: NodeId) {
     link.keeps_straggling(node).await;
-    while_storing(link, node).await;
+    until_all_are_idle(link, Arc::new(Mutex::new([node].into())), ONCE).await;
 }
 
 impl Flow {
@@ -79,6 +94,17 @@ impl Flow {
         let is_quiet = now_unix_ms - self.last_arrival_unix_ms >= (interval_ms * QUIET_INTERVALS).max(QUIET_MS_MIN);
         // So many boxes are not all at fault: it is the link that is slow.
         self.is_flowing = self.files.len() > faults_max.max(1) || !(self.files.is_empty() || is_quiet);
+    }
+
+    /// A box that has once had nothing on its way is not asked again, so that late collectors cannot take turns.
+    fn awaits_a_word(&mut self, owing: &BTreeMap<NodeId, u32>, link: &Link) -> bool {
+        let (unheard, _) = self.inquiry.get_or_insert_with(|| {
+            let unheard = Unheard::new(Mutex::new(owing.keys().copied().collect()));
+            (unheard.clone(), AbortOnDropHandle::new(tokio::spawn(until_all_are_idle(link.clone(), unheard, TWICE))))
+        });
+        let mut unheard = unheard.lock();
+        unheard.retain(|node| owing.contains_key(node));
+        !unheard.is_empty()
     }
 }
 
@@ -101,18 +127,14 @@ impl Arrivals {
     }
 
     pub fn note(&mut self, awaited: &[Awaited], link: &Link, faults_max: usize, now_unix_ms: i64) {
-        // Only the last few are asked or watched. To ping hundreds would take the air that their files need.
-        let are_few = |window: &&Awaited| window.boxes.len() <= 2 * faults_max;
         let mut earlier = std::mem::take(&mut self.flows);
         for window in awaited {
             let key = (window.schedule.clone(), window.window);
             let mut flow = earlier.remove(&key).unwrap_or_default();
             flow.note(window, faults_max, now_unix_ms);
             flow.progress.note(window.boxes.keys().copied().collect(), link, now_unix_ms - window.close_unix_ms);
-            let last = if are_few(&window) { &window.boxes } else { &flow.files };
-            if !flow.is_flowing && !last.is_empty() && now_unix_ms >= window.grace_end_unix_ms {
-                let ask = || tokio::spawn(join_all(last.keys().map(|&it| while_storing(link.clone(), it))).map(drop));
-                flow.is_flowing = !flow.storing.get_or_insert_with(|| AbortOnDropHandle::new(ask())).is_finished();
+            if !flow.is_flowing && now_unix_ms >= window.grace_end_unix_ms {
+                flow.is_flowing = flow.awaits_a_word(&window.boxes, link);
             }
             self.flows.insert(key, flow);
         }
@@ -120,6 +142,8 @@ impl Arrivals {
             let slow = BTreeSet::from_iter(self.watches.keys().copied().filter(|&it| self.is_slow(it)));
             tracing::info!(schedule, %window, "the wait for the last files is over: {}", progress.describe(link, &slow));
         }
+        // Only the last few are watched. To ping hundreds would take the air that their files need.
+        let are_few = |window: &&Awaited| window.boxes.len() <= 2 * faults_max;
         let watched: BTreeMap<_, _> = awaited.iter().filter(are_few).flat_map(|it| it.boxes.clone()).collect();
         // A box that was only busy is judged anew when it has delivered a file, or when the verdict is old.
         self.watches.retain(|&node, (owed, watch)| {
@@ -131,7 +155,7 @@ impl Arrivals {
         }
     }
 
-    /// Whether files that were on their way when the grace ended are still coming in.
+    /// Whether files that were on their way when the grace ended are still coming in, or may be.
     pub fn is_flowing(&self, schedule: &str, window: Window) -> bool {
         self.flows.get(&(schedule.to_owned(), window)).is_some_and(|flow| flow.is_flowing)
     }
@@ -146,7 +170,7 @@ mod tests {
     use xorcast_model::{Cpu, Grid};
     use xorcast_net::sim::Network;
     use xorcast_store::MemoryDisk;
-    use xorcast_vault::{FlashCopies, Purpose, Vault, VaultConfig};
+    use xorcast_vault::{FlashCopies, Vault, VaultConfig};
 
     use super::*;
 
@@ -163,21 +187,26 @@ mod tests {
         (0..60_000).step_by(100).find(has_ended).unwrap()
     }
 
-    /// When the wait ends, if a receipt names a file that its box is storing for so long, and never gets listed.
-    async fn wait_ms_for_a_box(storing_ms: u64) -> i64 {
-        let (network, mut boxes) = (Network::new(Grid::uniform(1, 3), 0), Vec::new());
+    const LIMIT_MS: i64 = 30_000;
+
+    /// When the wait ends, if so many boxes owe their receipts, and are at work on them for so long. It has no other limit.
+    async fn wait_ms_for_boxes(owing: u16, storing_ms: i64, are_silent: bool) -> i64 {
+        let (network, mut boxes) = (Network::new(Grid::uniform(3, 7), 0), Vec::new());
         let flash_copies = FlashCopies::One;
         let config = VaultConfig { s: 1, r: Some(2), design: None, seed: 0, memory_bytes_max: 1 << 20, flash_copies };
-        for link in (0..3).map(|node| network.attach(NodeId(node))) {
+        for link in (0..21).map(|node| network.attach(NodeId(node))) {
             let vault = Vault::open(config, link.clone(), MemoryDisk::new(0).mount(), Cpu::simulated());
             boxes.push((vault.await.unwrap(), link));
         }
         sleep(Duration::from_secs(10)).await;
-        let (mut hold, window, mut arrivals) = (Some(boxes[1].0.hold_puts()), Window::EARLIEST, Arrivals::default());
-        boxes[1].0.put(vec![vec![7; 500].into()], Purpose::Input { window }).await.unwrap();
-        for now in (0..).step_by(100) {
-            hold.take_if(|_| now >= storing_ms as i64);
-            let (schedule, owing) = (String::new(), [(NodeId(1), 1)].into());
+        for node in (1..=owing).filter(|_| are_silent) {
+            network.intercept(NodeId(node), |_, _| Arc::new(|_, _| Box::pin(std::future::pending())));
+        }
+        let mut holds = Some(Vec::from_iter(boxes.iter().map(|it| it.0.hold_puts())));
+        let (window, mut arrivals) = (Window::EARLIEST, Arrivals::default());
+        for now in (0..LIMIT_MS).step_by(100) {
+            holds.take_if(|_| now >= storing_ms);
+            let (schedule, owing) = (String::new(), (1..=owing).map(|node| (NodeId(node), 0)).collect());
             let awaited = Awaited { schedule, window, close_unix_ms: 0, grace_end_unix_ms: 3_000, boxes: owing };
             arrivals.note(&[awaited], &boxes[0].1, 1, now);
             if now >= 3_000 && !arrivals.is_flowing("", window) {
@@ -185,14 +214,17 @@ mod tests {
             }
             sleep(Duration::from_millis(100)).await;
         }
-        unreachable!()
+        LIMIT_MS
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_file_that_its_box_is_still_storing_prolongs_the_grace_within_a_limit() {
-        for (storing_ms, waits) in [(0, 3_000..3_200), (5_000, 5_000..5_500), (60_000, 11_000..11_200)] {
-            let waited_ms = wait_ms_for_a_box(storing_ms).await;
-            assert!(waits.contains(&waited_ms), "{storing_ms}: {waited_ms}");
+    async fn a_box_that_is_up_is_given_up_only_on_its_own_word() {
+        for owing in [1, 20] {
+            for (storing_ms, waits) in [(0, 3_000..3_200), (5_000, 5_000..5_500), (20_000, 20_000..20_500)] {
+                let waited_ms = wait_ms_for_boxes(owing, storing_ms, false).await;
+                assert!(waits.contains(&waited_ms), "{owing} boxes for {storing_ms} ms: {waited_ms}");
+            }
+            assert_eq!(wait_ms_for_boxes(owing, 0, true).await, LIMIT_MS, "{owing} silent boxes");
         }
     }
 

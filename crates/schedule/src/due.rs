@@ -4,6 +4,7 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use xorcast_catalog::input::RefusedFile;
 use xorcast_catalog::{
     Command, Gaps, Job, JobOptions, JobState, RankedSchedule, Rule, SCHEDULER, ScheduleChange, Shortfall, Source,
     Stamp, State, Submission, schedule_behind, scheduled_id, window_after,
@@ -117,8 +118,7 @@ impl Outlook<'_> {
                 return None;
             }
             let own = window..window_after(window, window_s);
-            let boxes =
-                self.owing_boxes(window, &self.state.gaps_in(&schedule.tables, &[window].into(), Some(&own), true));
+            let boxes = self.owing_boxes(&schedule.tables, window, Some(&own));
             Some(Awaited { schedule: name, window, close_unix_ms, grace_end_unix_ms, boxes })
         };
         self.state.ranked_schedules().into_iter().filter_map(awaited).collect()
@@ -213,6 +213,9 @@ impl Outlook<'_> {
         let input =
             Vec::from_iter(query.tables.iter().filter_map(|it| Some((it, self.state.rows_in(it, own.clone())?))));
 
+        if history.jobs.is_empty() && self.awaits_files(closed, &query) {
+            return None;
+        }
         let gaps = self.state.gaps_in(&query.tables, &windows, range, true);
         let reason = self.reason(closed, &query, &gaps).filter(|_| !input.is_empty() || gaps.is_empty())?;
         let (result, is_late) = (history.result(), self.is_late(closed.of, window));
@@ -220,7 +223,9 @@ impl Outlook<'_> {
         let skips_slow = reason != Reason::Behind && self.may_skip_slow(&obstacles, result, is_late);
         let left_out_from = if skips_slow { Access::Slow } else { Access::Unreadable };
         let leave_out = obstacles.gaps(left_out_from);
-        if history.running().is_some() && (obstacles.has(Access::Unreadable) || is_late) {
+        if history.running().is_some()
+            && (obstacles.has(Access::Unreadable) || (is_late && obstacles.has(Access::Slow)))
+        {
             return None;
         }
         let is_behind = !skips_slow && obstacles.has(Access::Slow) && (is_late || result.is_some());
@@ -269,18 +274,22 @@ impl Outlook<'_> {
         Some((if is_behind { Reason::Behind } else { reason }, submission))
     }
 
+    /// For its first job.
+    fn awaits_files(&self, &ClosedWindow { of, window, .. }: &ClosedWindow, query: &Query) -> bool {
+        let is_late = self.is_late(of, window);
+        let is_given_up =
+            |node| self.arrivals.is_slow(node) || (is_late && self.verdicts.reach.is_on_poor_segment(node));
+        let is_in_grace = self.now_unix_ms < self.arrivals.grace_end_unix_ms(&of.schedule, window);
+        (is_in_grace || self.arrivals.is_flowing(&of.name, window))
+            && !self.owing_boxes(&query.tables, window, query.range.as_ref()).into_keys().all(is_given_up)
+    }
+
     fn reason(&self, closed: &ClosedWindow, query: &Query, gaps: &Gaps) -> Option<Reason> {
         let (schedule, history) = (&closed.of.schedule, &closed.history);
         let Some(last) = history.jobs.first() else {
             let grace_end_unix_ms = self.arrivals.grace_end_unix_ms(schedule, closed.window);
-            let is_flowing = self.arrivals.is_flowing(&closed.of.name, closed.window);
-            let is_late = self.is_late(closed.of, closed.window);
-            let is_given_up =
-                |node| self.arrivals.is_slow(node) || (is_late && self.verdicts.reach.is_on_poor_segment(node));
-            let has_files = (self.now_unix_ms >= grace_end_unix_ms && !is_flowing)
-                || self.owing_boxes(closed.window, gaps).into_keys().all(is_given_up);
             let is_newest = closed.window == Moment::new(self.now_unix_ms, schedule.window_s).closed;
-            let is_due = has_files && (is_newest || !self.awaits_backlog(closed, gaps, None));
+            let is_due = is_newest || !self.awaits_backlog(closed, query, None);
             return (is_due && !self.expects_results(closed, gaps, grace_end_unix_ms)).then_some(Reason::Owed);
         };
         if let Some(running) = history.running() {
@@ -313,8 +322,9 @@ impl Outlook<'_> {
             return Some(Reason::BecameFinal);
         }
         let stays_missing = |node| is_still_slow && self.verdicts.reach.is_on_poor_segment(node);
-        if !(is_back || self.has_other_sound_input(last, &obstacles) || lacks_other_things(pinned, gaps, stays_missing))
-        {
+        let owing = || self.owing_boxes(&query.tables, closed.window, query.range.as_ref());
+        let lacks_other_things = || lacks_other_things(pinned, gaps, owing, stays_missing);
+        if !(is_back || self.has_other_sound_input(last, &obstacles) || lacks_other_things()) {
             return is_still_slow.then_some(Reason::Behind);
         }
         if is_final_now {
@@ -333,11 +343,11 @@ impl Outlook<'_> {
         // A box or two must not keep the others' late rows from those who read the newest windows.
         let may_wait = !closed.is_recent || pinned.missing_boxes.len() > self.faults_max;
         let is_due = is_far_better || self.has_passed(last.submitted.unix_ms, delay_ms);
-        (is_due && !(may_wait && self.awaits_backlog(closed, gaps, Some(pinned)))).then_some(Reason::Refresh)
+        (is_due && !(may_wait && self.awaits_backlog(closed, query, Some(pinned)))).then_some(Reason::Refresh)
     }
 
-    /// Whether the window's final job may start beside this first one. The cells have mostly worked ahead on all files, so
-    /// it may well be the quicker of the two. A leader of 0.7.0 could commit them in the wrong order.
+    /// Whether the window's final job may start beside this first one. That one then yields to it, as `admission` says.
+    /// A leader of 0.7.0 could commit them in the wrong order.
     fn may_be_overtaken(&self, closed: &ClosedWindow, job: &Job) -> bool {
         let ClosedWindow { of, history, is_recent, .. } = closed;
         *is_recent
@@ -352,31 +362,34 @@ impl Outlook<'_> {
     }
 
     /// Nothing waits for a poor segment. Only a leader sees files come.
-    fn awaits_backlog(&self, closed: &ClosedWindow, gaps: &Gaps, pinned: Option<&Gaps>) -> bool {
-        let owing = |gaps| {
-            let mut boxes = self.owing_boxes(closed.window, gaps);
-            boxes.retain(|&node, _| !self.verdicts.reach.is_on_poor_segment(node));
-            boxes
-        };
-        let (now, backlogs, of) = (owing(gaps), &self.arrivals.backlogs, (&*closed.of.name, closed.window));
-        let has_changed = pinned.map_or(now.values().any(|&files| files > 0), |it| owing(it) != now);
+    fn awaits_backlog(&self, closed: &ClosedWindow, query: &Query, pinned: Option<&Gaps>) -> bool {
+        let reach = &self.verdicts.reach;
+        let counts = |node: &NodeId, _: &mut u32| !self.down.contains(node) && !reach.is_on_poor_segment(*node);
+        let mut now = self.owing_boxes(&query.tables, closed.window, query.range.as_ref());
+        now.retain(counts);
+        // Of a list that was cut, it cannot be told.
+        let has_changed = pinned.map_or(now.values().any(|&files| files > 0), |gaps| {
+            let own = gaps.shortfalls.iter().filter(|it| it.window >= closed.window).flat_map(|it| &it.sources);
+            let mut then = files_owed(own.map(|(_, it)| it), &gaps.refused_files);
+            then.retain(counts);
+            gaps.is_cut() || then != now
+        });
+        let (backlogs, of) = (&self.arrivals.backlogs, (&*closed.of.name, closed.window));
         self.arrivals.led_since_unix_ms.is_some()
             && backlogs.is_coming_in(of, &now, has_changed, self.faults_max, self.now_unix_ms)
     }
 
-    /// The boxes that are up and still owe a receipt, or files that their receipts name. Each comes with the number of those
-    /// files, not counting refused ones.
-    fn owing_boxes(&self, window: Window, gaps: &Gaps) -> BTreeMap<NodeId, u32> {
-        let mut boxes = BTreeMap::new();
-        let own = gaps.shortfalls.iter().filter(|it| it.window >= window).flat_map(|it| &it.sources);
-        let by_box = own.filter_map(|(_, shortfall)| Some((shortfall.via?, shortfall)));
-        for (node, it) in by_box.filter(|(node, _)| !self.down.contains(node)) {
-            let refused = gaps.refused_files.iter().filter(|file| file.node == node).count();
-            let files = it.awaited_files.saturating_sub(refused as u32);
-            if it.lacks_receipt || files > 0 {
-                *boxes.entry(node).or_default() += files;
-            }
-        }
+    /// All boxes that are up and still owe something from this window on, as in [`files_owed`].
+    fn owing_boxes(
+        &self,
+        tables: &BTreeSet<String>,
+        window: Window,
+        range: Option<&Range<Window>>,
+    ) -> BTreeMap<NodeId, u32> {
+        let all = self.state.wholeness_in(tables, window, range.map(|it| window..it.end).as_ref());
+        let shortfalls = all.iter().flat_map(|it| &it.shortfalls).map(|(_, it)| it);
+        let mut boxes = files_owed(shortfalls, all.iter().flat_map(|it| &it.refused_files));
+        boxes.retain(|node, _| !self.down.contains(node));
         boxes
     }
 
@@ -519,11 +532,38 @@ fn shortfalls(gaps: &Gaps) -> impl Iterator<Item = &(Source, Shortfall)> {
 
 /// Whether a result of the same rows would say something new about what it lacks. A receipt that has merely come to be
 /// owed is no news: that is so of every window after an upgrade from 0.3.0, or when a source is added.
-fn lacks_other_things(pinned: &Gaps, now: &Gaps, stays_missing: impl Fn(NodeId) -> bool) -> bool {
+fn lacks_other_things(
+    pinned: &Gaps,
+    now: &Gaps,
+    owing: impl FnOnce() -> BTreeMap<NodeId, u32>,
+    stays_missing: impl Fn(NodeId) -> bool,
+) -> bool {
     let was_refused = |node, name| pinned.refused_files.iter().any(|it| (it.node, &it.name) == (node, name));
+    let is_back = |node: NodeId| !now.missing_boxes.contains(&node) && !stays_missing(node);
+    let is_new = |node: NodeId| !pinned.missing_boxes.contains(&node);
     now.refused_files.iter().any(|file| !was_refused(file.node, &file.name))
-        || shortfalls(pinned)
-            .any(|(_, it)| it.via.is_some_and(|node| !now.missing_boxes.contains(&node) && !stays_missing(node)))
-        || shortfalls(now)
-            .any(|(_, it)| it.awaited_files > 0 && it.via.is_some_and(|node| !pinned.missing_boxes.contains(&node)))
+        || shortfalls(pinned).any(|(_, it)| it.via.is_some_and(is_back))
+        || shortfalls(now).any(|(_, it)| it.awaited_files > 0 && it.via.is_some_and(is_new))
+        || (pinned.is_cut() && !pinned.leaves_out_files() && pinned.missing_boxes.iter().copied().any(is_back))
+        || (now.is_cut() && owing().into_iter().any(|(node, files)| files > 0 && is_new(node)))
 }
+
+/// The boxes that owe a receipt, or files that their receipts name. Each comes with the number of those files, not counting
+/// refused ones.
+fn files_owed<'a>(
+    shortfalls: impl Iterator<Item = &'a Shortfall>,
+    refused_files: impl IntoIterator<Item = &'a RefusedFile>,
+) -> BTreeMap<NodeId, u32> {
+    let (mut boxes, mut refused) = (BTreeMap::new(), BTreeMap::<_, u32>::new());
+    refused_files.into_iter().for_each(|file| *refused.entry(file.node).or_default() += 1);
+    for (node, it) in shortfalls.filter_map(|it| Some((it.via?, it))) {
+        let files = it.awaited_files.saturating_sub(refused.get(&node).copied().unwrap_or(0));
+        if it.lacks_receipt || files > 0 {
+            *boxes.entry(node).or_default() += files;
+        }
+    }
+    boxes
+}
+
+#[cfg(test)]
+mod tests;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, future, stream};
+use futures::{Stream, StreamExt, future, stream};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use xorcast_model::{NodeId, ObjectId};
@@ -73,9 +73,10 @@ impl Holds {
     }
 }
 
-/// Whether the box says that it has input on its way to the log, from its parsing on.
-pub async fn is_storing_input(link: &Link, node: NodeId) -> bool {
-    reply(link.call(node, HAS_HOLDS, Class::Control, Bytes::new()).await).unwrap_or(false)
+/// As their answers come, the boxes that say that they have no input on its way to the log, from its parsing on.
+pub fn idle_among(link: &Link, boxes: &[NodeId]) -> impl Stream<Item = NodeId> + Send + use<> {
+    let answers = link.multicall_by_segment(boxes, HAS_HOLDS, Class::Control, Bytes::new());
+    answers.filter_map(|(node, answer)| future::ready(matches!(reply(answer), Ok(false)).then_some(node)))
 }
 
 impl Vault {

@@ -53,7 +53,7 @@ use xorcast_store::Disk;
 pub use confirm::{Audit, Generation, Look, packs_of};
 pub use far::Far;
 pub use fresh::Freshness;
-pub use holds::{Hold, is_storing_input};
+pub use holds::{Hold, idle_among};
 pub use listener::Broadcast;
 pub use plan::{margin, may_be_readable};
 pub use readable::Unread;

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_model::{Grid, NodeId};
 use xorcast_net::Service;
-use xorcast_node::api::JobState;
+use xorcast_node::api::{Job, JobState};
 
 use crate::site::*;
 
@@ -24,20 +24,31 @@ fn slow_down(site: &Site, seconds: u64) {
     site.cpus.iter().for_each(|cpu| cpu.set_simulated_costs(Duration::ZERO, Duration::from_secs(seconds)));
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_first_job_commits_though_its_window_has_become_final() {
+/// The window's two jobs, if each piece of work takes so long, and the last receipt comes so long after the close.
+async fn jobs_with_a_late_receipt(work_s: u64, receipt_ms: i64) -> (Job, Job) {
     let site = Site::small().await;
     site.schedule(0).await;
     site.deliver(0..4, 0).await;
     site.ingest(4, 0, "a").await;
-    slow_down(&site, 4);
-    site.until_after_close(3_500).await;
+    slow_down(&site, work_s);
+    site.until_after_close(receipt_ms).await;
     site.vouch(4, 0, &rows(4)).await;
-    let first = site.job(0, "", 60).await;
-    assert_eq!((first.state, first.provisional), (JobState::Committed, true));
-    let second = site.job(0, ".2", 60).await;
-    assert!(!second.provisional && second.ended_unix_ms >= first.ended_unix_ms, "{second:?}");
+    let (second, first) = (site.job(0, ".2", 300).await, site.job(0, "", 0).await);
+    assert!(first.provisional && !second.provisional && second.ended_unix_ms >= first.ended_unix_ms, "{second:?}");
+    assert!(started_after_close_ms(&second) < receipt_ms + 500, "{second:?}");
+    assert_eq!(second.counts.get("suspensions"), None);
     site.assert_output(&second, 0..5).await;
+    (first, second)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_job_yields_to_the_final_one() {
+    assert_eq!(jobs_with_a_late_receipt(4, 3_500).await.0.state, JobState::Cancelled);
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_the_cut_off_a_final_job_starts_at_once_and_a_long_first_job_goes_on() {
+    assert_eq!(jobs_with_a_late_receipt(25, 45_000).await.0.state, JobState::Committed);
 }
 
 #[tokio::test(start_paused = true)]
