@@ -132,6 +132,11 @@ impl Read {
         matches!(self, Self::pinned_input { .. })
     }
 
+    /// Whether it may compare every result, which can take seconds. No job's step may queue behind that.
+    pub fn is_a_survey(&self) -> bool {
+        matches!(self, Self::troubles {} | Self::stuck_windows {} | Self::backfill_plan { .. } | Self::jobs { .. })
+    }
+
     /// Whether its cost does not grow with files, windows or jobs. No other is answered on the log's thread.
     pub fn is_one_lookup(&self) -> bool {
         matches!(

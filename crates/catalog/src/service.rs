@@ -79,7 +79,11 @@ async fn read(shared: &Shared, query: Read) -> Answer<(Reply, Coded<LeaderId>)> 
         query.is_one_lookup().then(|| leadership.state(|state| state.with_files(|it| query.clone().answer(it))));
     let answer = match at_once.filter(|(_, missed)| missed.is_empty()) {
         Some((answer, _)) => Ok(answer),
-        None => leadership.study_files(move |state| query.clone().answer(state)).await,
+        None => {
+            let cpu = &leadership.context.cpu;
+            let cpu = if query.is_a_survey() { cpu.for_queries() } else { cpu.clone() };
+            leadership.study_files_on(&cpu, move |state| query.clone().answer(state)).await
+        }
     };
     let reply = match answer {
         Ok(answer) => Ok(Ok(Coded(answer))),

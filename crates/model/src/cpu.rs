@@ -30,16 +30,18 @@ pub(crate) enum Lane {
     First,
     Background,
     Intake,
+    Queries,
+    Chains,
 }
 
 enum Kind {
     Threads {
         brief: ThreadPool,
         heavy: ThreadPool,
-        /// For the background, for intake, for decoding and for the scheduler. Each is started when it is first used.
-        others: Box<[OnceLock<ThreadPool>; 4]>,
-        /// Likewise. The second is for the background.
-        planning: Box<[OnceLock<ThreadPool>; 2]>,
+        /// For the other lanes, for decoding and for the scheduler. Each is started when it is first used.
+        others: Box<[OnceLock<ThreadPool>; 6]>,
+        /// Likewise. The second is for the background, and the third for queries.
+        planning: Box<[OnceLock<ThreadPool>; 3]>,
     },
     /// The costs are of brief work and of heavy.
     Simulated { threads: usize, costs_us: [AtomicU64; 2] },
@@ -73,8 +75,18 @@ impl Cpu {
         Self { kind: self.kind.clone(), lane: if self.is_background() { self.lane } else { Lane::Intake } }
     }
 
+    /// The same as the background, but no schedule's job queues behind its heavy work or its plans, however many clients ask.
+    pub fn for_queries(&self) -> Self {
+        Self { kind: self.kind.clone(), lane: Lane::Queries }
+    }
+
+    /// One thread for the live results of chained schedules. Each may take half a minute, and a warning may wait for it.
+    pub fn for_chains(&self) -> Self {
+        Self { kind: self.kind.clone(), lane: Lane::Chains }
+    }
+
     pub fn is_background(&self) -> bool {
-        self.lane == Lane::Background
+        matches!(self.lane, Lane::Background | Lane::Queries)
     }
 
     /// Runs work on the caller's thread, in an order that a seed fixes.
@@ -143,16 +155,17 @@ impl Cpu {
                 let (lane, priority) = match (kind, self.lane) {
                     (Work::Brief, _) => (Lane::First, Priority::Brief),
                     (Work::Planning | Work::Scheduling, lane) => (lane, Priority::Brief),
-                    (Work::Heavy, Lane::Background) => (Lane::Background, Priority::Background),
+                    (Work::Heavy, lane) if self.is_background() => (lane, Priority::Background),
                     (_, lane) => (lane, Priority::Heavy),
                 };
                 processor.run((kind, lane), priority, work).await
             }
             Kind::Threads { brief, heavy, others, planning } => {
-                let [background, intake, decoding, scheduling] = &**others;
+                let [background, intake, queries, chains, decoding, scheduling] = &**others;
                 let start = |name, niceness| move || pool(name, self.threads(), niceness);
                 let threads = match (kind, self.lane) {
                     (Work::Brief, _) => brief,
+                    (Work::Planning, Lane::Queries) => planning[2].get_or_init(start("planning", 0)),
                     (Work::Planning, _) => {
                         planning[usize::from(self.is_background())].get_or_init(start("planning", 0))
                     }
@@ -160,6 +173,8 @@ impl Cpu {
                     (Work::Decoding, _) => decoding.get_or_init(start("decoding", HEAVY_NICENESS)),
                     (Work::Heavy, Lane::First) => heavy,
                     (Work::Heavy, Lane::Intake) => intake.get_or_init(start("intake", HEAVY_NICENESS)),
+                    (Work::Heavy, Lane::Queries) => queries.get_or_init(start("queries", BACKGROUND_NICENESS)),
+                    (Work::Heavy, Lane::Chains) => chains.get_or_init(|| pool("chains", 1, HEAVY_NICENESS)),
                     (Work::Heavy, Lane::Background) => background.get_or_init(start("background", BACKGROUND_NICENESS)),
                 };
                 let (done, result) = oneshot::channel();
@@ -190,6 +205,24 @@ mod tests {
         let stuck = background.heavy(move || released.recv_timeout(Duration::from_secs(60)));
         let (stuck, sent) = tokio::join!(biased; stuck, cpu.heavy(move || release.send(())));
         assert!(stuck.is_ok() && sent.is_ok());
+    }
+
+    #[tokio::test]
+    async fn no_schedule_queues_behind_queries_or_chains() {
+        let (cpu, [(one, first), (two, second), (three, third)]) =
+            (Cpu::with_threads(1), [(); 3].map(|()| std::sync::mpsc::channel()));
+        let (queries, chains, background) = (cpu.for_queries(), cpu.for_chains(), cpu.in_background());
+        let query = queries.heavy(move || first.recv_timeout(Duration::from_secs(60)));
+        let plan = queries.planning(move || second.recv_timeout(Duration::from_secs(60)));
+        let chain = chains.heavy(move || third.recv_timeout(Duration::from_secs(60)));
+        let schedules = async {
+            for lane in [&cpu, &background] {
+                tokio::join!(lane.planning(|| ()), lane.heavy(|| ()));
+            }
+            cpu.scheduling(move || one.send(()).and(two.send(())).and(three.send(()))).await
+        };
+        let (query, plan, chain, sent) = tokio::join!(biased; query, plan, chain, schedules);
+        assert!(query.is_ok() && plan.is_ok() && chain.is_ok() && sent.is_ok());
     }
 
     #[tokio::test]

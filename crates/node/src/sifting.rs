@@ -228,7 +228,7 @@ impl Node {
 }
 
 pub(crate) fn serve(node: &Node) {
-    let (vault, engine, cpu) = (node.vault.clone(), node.engine.clone(), node.cpu.in_background());
+    let (vault, engine, cpu) = (node.vault.clone(), node.engine.clone(), node.cpu.for_queries());
     node.link.serve(SIFT, move |_, request| {
         let (vault, engine, cpu) = (vault.clone(), engine.clone(), cpu.clone());
         let sift = move || {

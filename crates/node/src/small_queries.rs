@@ -12,8 +12,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Semaphore, oneshot};
 use xorcast_catalog::{Glance, PinnedInput};
-use xorcast_model::Blob;
 use xorcast_model::engine::{self, Conflicts, EngineError, Plan, Query, Resources, Sink, Source, Step, TokenRange};
+use xorcast_model::{Blob, Cpu};
 use xorcast_net::Class;
 
 use crate::schedule::result_rows::{Need, Reading};
@@ -74,7 +74,7 @@ impl Node {
         if *is_pressed && self.link.airtime(self.link.grid().segment_of(self.link.id()), bytes) > PRESSED_AIRTIME_MAX {
             return Err(Error::unavailable("a schedule needs the air"));
         }
-        let node = self.in_background();
+        let node = self.on(self.cpu.for_queries());
         let plan = node.plan_for_here(input.query.clone()).await?;
         let sifted = Box::pin(node.sift_all(&input.query, &plan, listings)).await?;
         let (pieces, conflicting_rows) = node.run_here_with(input, sifted, plan).await?;
@@ -89,8 +89,12 @@ impl Node {
     }
 
     pub(crate) fn in_background(&self) -> Self {
+        self.on(self.cpu.in_background())
+    }
+
+    pub(crate) fn on(&self, cpu: Cpu) -> Self {
         let mut node = self.clone();
-        node.cpu = self.cpu.in_background();
+        node.cpu = cpu;
         node
     }
 

@@ -221,7 +221,8 @@ impl Node {
         }
         let failed = |error| NoFigures::NotNow(format!("schedule {:?} has no live result: {error}", of.name));
         let recipe = Recipe::new(setting, of, &label, inputs, behind);
-        let figures = self.run_chained(of, label, &recipe).await.map_err(failed)?;
+        let node = self.on(self.cpu.for_chains());
+        let figures = node.run_chained(of, label, &recipe).await.map_err(failed)?;
         self.finish(setting, of, digest, figures, Some(recipe)).await
     }
 

@@ -63,7 +63,7 @@ impl Node {
             notices.push(describe(table, &made.figures.label));
             inputs.insert(table.clone(), [(made.figures.label.window, Some(Rows::Live(made)))].into());
         }
-        let (node, briefing) = (self.in_background(), self.live.briefing());
+        let (node, briefing) = (self.on(self.cpu.for_queries()), self.live.briefing());
         let (tables, plan) = (query.tables.clone(), node.plan(Query { sql: outline.sql, ..query }).await?);
         let (pieces, _) = node.run_over(&briefing, plan, tables, &inputs, Default::default()).await?;
         let file = OutputFile {
