@@ -5,7 +5,7 @@ use xorcast_input::Rules;
 use xorcast_model::*;
 
 use crate::commands::*;
-use crate::roll_ups::{RESULTS, load, run, set, withdraw};
+use crate::roll_ups::{RESULTS, load, ranked, run, set, withdraw};
 
 const CHAIN: [&str; 3] = ["load", "forecast", "overload"];
 
@@ -111,4 +111,36 @@ fn a_ladder_of_schedules_is_walked_by_its_rungs_and_not_by_its_paths() {
         let [short, long] = [8, 16].map(|rungs| cost(rungs, rules));
         assert!(long * 10 <= short * 25, "{short} and {long}");
     }
+}
+
+#[test]
+fn a_batch_compares_the_results_that_its_jobs_share_once() {
+    const WINDOWS: i64 = 400;
+    let mut state = after([load(nth(0)), set("forecast", &[RESULTS], nth(0), 900, WINDOWS as u32 * 900)]);
+    // Without receipts they stay provisional, and never settle.
+    for index in 0..WINDOWS {
+        apply(&mut state, [push(nth(index), file(0, index as u64))]);
+        run(&mut state, "load", nth(index));
+    }
+    let (of, windows) = (ranked(&state, "forecast"), Vec::from_iter((WINDOWS - 20..WINDOWS).map(nth)));
+    let finished = |&window: &Window| {
+        let submission = Submission {
+            windows: [window].into(),
+            range: of.range(window),
+            tables: of.schedule.tables.clone(),
+            results: of.reach.results.clone(),
+            schedule: Some(of.name.clone()),
+            provisional: true,
+            ..submission(&scheduled_id(&of.name, window, 1))
+        };
+        let read = state.pin_digest(&submission).unwrap();
+        Finished { submission, read, output_bytes: 1, conflicting_rows: 0, yardstick: None }
+    };
+    let (jobs, members) = (windows.iter().map(finished).collect(), windows.iter().map(|&it| (it, 1)).collect());
+    let volume = Volume { id: 0, schedule: of.name.clone(), members, weight: 0, objects: vec![object(1 << 20)] };
+    let (batch, to_make) = effort_of(|| state.batch(state.position(), volume, jobs, 0));
+    let to_apply = efforts(&mut state, Command::CommitBatch(batch))[0];
+    assert_eq!(state.windows_run("forecast").count(), 20);
+    let (_, of_one) = effort_of(|| state.job(&scheduled_id("forecast", windows[0], 1)));
+    assert!(to_make.max(to_apply) < 5 * of_one, "{to_make} and {to_apply}, where one comparison takes {of_one}");
 }

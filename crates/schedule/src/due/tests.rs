@@ -47,3 +47,33 @@ fn a_box_beyond_that_list_is_no_longer_named_once_it_has_vouched() {
     log.catch_up(2 * NOW_UNIX_MS);
     assert!(!log.result("s").pin.gaps.missing_boxes.contains(&NodeId(BOXES - 1)));
 }
+
+#[test]
+fn twice_the_history_makes_a_look_at_most_twice_the_work() {
+    let cost = |windows: i64| {
+        let mut log = Log::new(windows, &[]);
+        log.set("load", &[LOAD], 1, 900, 0);
+        log.set("forecast", &["results.load"], 1, 900, 2_688 * 900);
+        log.set("alert", &["results.forecast"], 1, 900, 0);
+        let now_unix_ms = nth(windows + 9).close_unix_ms(900);
+        for of in log.0.ranked_schedules() {
+            for submission in backlog(&log.0, &of, 1, now_unix_ms, &Vec::from_iter((1..=windows).map(nth))) {
+                let id = submission.id.clone();
+                log.apply(Command::Submit(submission));
+                log.commit(id);
+            }
+        }
+        assert_eq!(log.0.windows_run("alert").count(), windows as usize);
+        (1..=windows).for_each(|index| log.push_from(0, LOAD, index, -index));
+        let now_unix_ms = nth(windows + 20).close_unix_ms(900);
+        let (grid, down, arrivals, pages, verdicts) = &Default::default();
+        let look = |state: &State| {
+            Outlook { state, grid, down, arrivals, pages, faults_max: 1, verdicts, now_unix_ms }.orders().commands
+        };
+        let (commands, effort) = xorcast_catalog::effort_of(|| log.0.study(look));
+        assert!(!commands.is_empty());
+        effort
+    };
+    let [short, long] = [100, 200].map(cost);
+    assert!(long * 10 <= short * 23, "{short} and {long}");
+}

@@ -260,3 +260,25 @@ fn a_roll_up_that_keeps_its_query_does_not_read_a_renamed_column_as_null() {
     eventually("the roll-up fails", || String::from_utf8(third()).unwrap().contains("it has no column"));
     assert_eq!(rows_after(&site, || backfill("s")), "total\n30\n");
 }
+
+/// It has a hundred million paths, so anything that walks them all never ends.
+#[test]
+fn a_ladder_of_schedules_can_be_set_and_has_live_results() {
+    let site = Site::new();
+    site.write("t.sql", "CREATE TABLE t (ts TIMESTAMP, kw BIGINT)");
+    site.ok("cluster up --cluster c --segments 1 --nodes-per-segment 3");
+    site.ok("table create --cluster c --schema t.sql");
+    for rung in 0..32_usize {
+        let below = Vec::from_iter((rung.saturating_sub(4)..rung).map(|it| format!("SELECT kw FROM results.s{it}")));
+        let rows = if rung == 0 { "t".to_owned() } else { format!("({})", below.join(" UNION ALL ")) };
+        site.write("s.sql", &format!("SELECT max(kw) + 1 AS kw FROM {rows}"));
+        site.ok(&format!("schedule set --cluster c --name s{rung} --sql s.sql"));
+    }
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
+    site.write("t.csv", &format!("ts,kw\n{},100\n", xorcast_model::Window { start_unix_s: now }));
+    site.ok("load --cluster c --table t t.csv");
+    eventually("the top rung has its live result", || {
+        let mut live = site.command("schedule live --cluster c --name s31 --output live.csv");
+        live.output().unwrap().status.success() && site.read("live.csv").contains("\n132")
+    });
+}
