@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 
 use super::moving::valid_rows;
 use crate::kernels::leading_same;
+use crate::{check_may_go_on, external};
 
 /// An aggregate whose result depends on neither order nor grouping of its calls.
 pub trait Fold: Debug + Send + Sync + 'static {
@@ -251,7 +252,10 @@ impl<F: Fold> Accumulator for Single<F> {
     fn evaluate(&mut self) -> Result<ScalarValue> {
         let result = match self.1.take() {
             Some(known) => known,
-            None => ScalarValue::try_from_array(&self.0.fold.finish(&mut self.0.states)?, 0)?,
+            None => {
+                check_may_go_on().map_err(external)?;
+                ScalarValue::try_from_array(&self.0.fold.finish(&mut self.0.states)?, 0)?
+            }
         };
         Ok(self.1.insert(result).clone())
     }
@@ -299,6 +303,8 @@ impl<F: Fold> Accumulator for Refolding<F> {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
+        // All rows of a partition may get their results in one step.
+        check_may_go_on().map_err(external)?;
         let mut state = F::State::default();
         self.frame.iter().for_each(|(values, rows)| self.fold.add(&mut state, values, rows.clone()));
         ScalarValue::try_from_array(&self.fold.finish(&mut [state])?, 0)

@@ -16,6 +16,7 @@ use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use futures::StreamExt;
 use xorcast_model::STACK_BYTES;
 use xorcast_model::engine::{self, EngineError, Resources, Result};
+use xorcast_operators::unless_cancelled;
 
 use super::feed::{self, Feed};
 use super::merge_joins::{MERGING_SESSION, with_null_keys_apart};
@@ -32,7 +33,6 @@ const FRUGAL_BATCH_ROWS: usize = 1024;
 const FRUGAL_MERGED_RUNS_MAX: usize = 8;
 
 static NEVER: AtomicBool = AtomicBool::new(false);
-scoped_tls::scoped_thread_local!(static CANCELLED: AtomicBool);
 
 #[derive(Clone, Copy, Default)]
 pub struct Limits<'a> {
@@ -59,11 +59,6 @@ impl<'a> Limits<'a> {
     pub fn check_may_go_on(&self) -> Result<()> {
         engine::check_may_go_on(self.cancelled.unwrap_or(&NEVER))
     }
-}
-
-/// For a function that works long within one step of a run.
-pub fn check_may_go_on() -> Result<()> {
-    if CANCELLED.is_set() { CANCELLED.with(engine::check_may_go_on) } else { engine::check_memory() }
 }
 
 /// Every leaf of `plan` must be bound to its rows. A run that lacks memory before it has given any is made once more, frugally.
@@ -117,7 +112,7 @@ fn execute_in_batches(
         unread::sides(&plan, &physical).map_err(failed)
     };
     let unread =
-        without_panic(EngineError::Query, || CANCELLED.set(limits.cancelled.unwrap_or(&NEVER), || block_on(work)))?;
+        without_panic(EngineError::Query, || unless_cancelled(limits.cancelled.unwrap_or(&NEVER), || block_on(work)))?;
     unread.into_iter().try_for_each(|side| execute(side, limits, &mut |_| Ok(())))
 }
 

@@ -33,7 +33,7 @@ use itertools::Itertools;
 use xorcast_model::engine::{Result, weight};
 use xorcast_model::{Blob, Scratch};
 
-pub use self::execute::{Limits, check, check_may_go_on, execute};
+pub use self::execute::{Limits, check, execute};
 pub use self::fast::FastReduce;
 pub use self::lookups::Lookups;
 pub use self::rows_in::RowsInRule;
@@ -43,6 +43,7 @@ pub use self::stage::SqlStage;
 pub use self::token::KeyBytes;
 use crate::error::failed;
 pub use paced::unpaced;
+pub use xorcast_operators::check_may_go_on;
 
 type Emit<'a> = &'a mut (dyn FnMut(RecordBatch) -> Result<()> + Send);
 
