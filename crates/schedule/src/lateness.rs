@@ -10,7 +10,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use xorcast_catalog::input::SetAsideByFile;
 use xorcast_catalog::{Gaps, Job, Manifests, Position, RankedSchedule, Rule, State, schedule_behind};
-use xorcast_model::{Moment, Window};
+use xorcast_model::{Digest, Moment, Window};
 
 use crate::cutoff::{Access, Alarm, Reach};
 use crate::deadline::{Deadline, is_late};
@@ -37,7 +37,15 @@ pub(crate) struct Verdicts {
     pub reach: Reach,
     pub manifests: Arc<Manifests>,
     since_unix_ms: i64,
-    known: Mutex<BTreeMap<Key, (Position, Portions)>>,
+    known: Mutex<BTreeMap<Key, Verdict>>,
+}
+
+#[derive(Default)]
+struct Verdict {
+    as_of: Position,
+    portions: Portions,
+    /// The manifests that it had to do without. It holds only until a job has fetched one.
+    missed: Vec<Digest>,
 }
 
 impl Verdicts {
@@ -58,7 +66,7 @@ impl Verdicts {
             let (files, missed) = self.manifests.read_at_once(state, |it| it.input().listed_files(table, window));
             // Files that cannot be named can be left out only with their whole segment.
             let mut least = BTreeMap::<_, Access>::new();
-            for manifest in missed {
+            for manifest in &missed {
                 let own = least.entry(manifest.segment()).or_default();
                 *own = self.reach.access([&manifest.stored.object]).max(*own);
             }
@@ -74,7 +82,7 @@ impl Verdicts {
                 has_rows: true,
                 has_unlisted: least.get(&segment) == Some(&access),
             };
-            alike.into_iter().map(portion).collect()
+            (alike.into_iter().map(portion).collect(), missed.iter().map(|it| it.stored.digest).collect())
         })
     }
 
@@ -89,18 +97,19 @@ impl Verdicts {
                     let (part, has_rows) = (Part::Result(read), read >= window);
                     Portion { table: table.into(), part, access, has_rows, has_unlisted: false }
                 };
-                state.results_read(table, &[window].into(), range).map(portion).collect()
+                (state.results_read(table, &[window].into(), range).map(portion).collect(), Vec::new())
             },
         )
     }
 
-    fn remembered(&self, key: Key, as_of: Position, judge: impl FnOnce() -> Portions) -> Portions {
+    fn remembered(&self, key: Key, as_of: Position, judge: impl FnOnce() -> (Portions, Vec<Digest>)) -> Portions {
         let mut known = self.known.lock();
         let entry = known.entry(key).or_default();
-        if entry.0 != as_of {
-            *entry = (as_of, judge());
+        if entry.as_of != as_of || entry.missed.iter().any(|&it| self.manifests.kept(it).is_some()) {
+            let (portions, missed) = judge();
+            *entry = Verdict { as_of, portions, missed };
         }
-        entry.1.clone()
+        entry.portions.clone()
     }
 }
 

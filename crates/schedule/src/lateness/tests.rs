@@ -23,7 +23,7 @@ fn orders_if(Log(state): &Log, now_unix_ms: i64, is_manifest_slow: bool) -> Orde
         has_rows: true,
     });
     let changed_at = state.input().window(LOAD, nth(1)).changed_at;
-    verdicts.remembered((LOAD.into(), nth(1), None), changed_at, || portions.collect());
+    verdicts.remembered((LOAD.into(), nth(1), None), changed_at, || (portions.collect(), Vec::new()));
     let (down, arrivals, pages) = &Default::default();
     Outlook { state, grid: &grid, down, arrivals, pages, faults_max: 1, verdicts, now_unix_ms }.orders()
 }
