@@ -6,7 +6,7 @@
 
 **Cause.** The frame is folded anew for each row, all in one step. Only a wrapper for some of DataFusion's aggregates looked whether the work was cancelled.
 
-**Fix.** The accumulators that all our own aggregates are made from look too.
+**Fix.** The accumulators that all our own aggregates are made from look too. That alone did not mend the script: the fast reduce runs window functions outside DataFusion's operators, where the flag was not in reach. Now it is.
 
 **Test.** `crates/query/tests/query/large.rs`: `a_frame_that_is_folded_anew_for_each_row_stops_when_it_is_cancelled`.
 

@@ -65,10 +65,13 @@ impl Pipeline {
     /// Emits the plan's result over `rows`, which stand for the leaf, in no order. Returns the conflicting rows.
     pub fn run(&self, rows: &Streams, limits: Limits, fallback: Fallback<'_>, emit: Emit<'_>) -> Result<u64> {
         let run = Run { props: &self.props, fallback, conflicting_rows: Cell::new(0) };
+        let run_chain = |emit: Emit<'_>| {
+            crate::unless_cancelled(limits.cancelled, || run.run_chain(&self.chain, rows, limits, emit))
+        };
         if self.above.is_empty() {
-            run.run_chain(&self.chain, rows, limits, emit)?;
+            run_chain(emit)?;
         } else {
-            let results = spooled(&self.chain, limits, |emit| run.run_chain(&self.chain, rows, limits, emit))?;
+            let results = spooled(&self.chain, limits, run_chain)?;
             fallback(&self.above, &results, emit)?;
         }
         Ok(run.conflicting_rows.get())

@@ -244,15 +244,22 @@ fn a_run_of_nulls_is_not_read_again_for_each_of_its_rows() {
 
 #[test]
 fn a_frame_that_is_folded_anew_for_each_row_stops_when_it_is_cancelled() {
-    for call in ["regr_count(value, value)", "regr_ridge(value::DOUBLE, [sin(value), cos(value)], 0.01)"] {
+    let (numbers, ridge) = ("FROM range(500000)", "regr_ridge(value::DOUBLE, [sin(value), cos(value)], 0.01)");
+    // The last is reduced without DataFusion's operators.
+    let calls = [
+        ("regr_count(value, value)", "ORDER BY value", numbers),
+        (ridge, "ORDER BY value", numbers),
+        ("regr_ridge(v, [sin(v), cos(v)], 0.01)", "PARTITION BY k ORDER BY id", "FROM t WHERE id < 100000"),
+    ];
+    for (call, order, rows) in calls {
         let (tables, mut cluster) = (&*TABLES, Cluster::new(0));
         let cancelled = cluster.resources.abandoned.clone();
         std::thread::spawn(move || {
             std::thread::sleep(Duration::from_secs(3));
             cancelled.store(true, Relaxed);
         });
-        let call = format!("{call} OVER (ORDER BY value ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING)");
-        let sql = format!("SELECT count(n) FROM (SELECT {call} AS n FROM range(500000))");
+        let call = format!("{call} OVER ({order} ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING)");
+        let sql = format!("SELECT count(n) FROM (SELECT {call} AS n {rows})");
         let error = cluster.run(tables, &sql).unwrap_err();
         assert!(error.to_string().contains("cancelled"), "{error}");
     }
