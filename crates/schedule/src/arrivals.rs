@@ -97,14 +97,12 @@ impl Flow {
     }
 
     /// A box that has once had nothing on its way is not asked again, so that late collectors cannot take turns.
-    fn awaits_a_word(&mut self, owing: &BTreeMap<NodeId, u32>, link: &Link) -> bool {
+    fn inquire(&mut self, owing: &BTreeMap<NodeId, u32>, link: &Link) {
         let (unheard, _) = self.inquiry.get_or_insert_with(|| {
             let unheard = Unheard::new(Mutex::new(owing.keys().copied().collect()));
             (unheard.clone(), AbortOnDropHandle::new(tokio::spawn(until_all_are_idle(link.clone(), unheard, TWICE))))
         });
-        let mut unheard = unheard.lock();
-        unheard.retain(|node| owing.contains_key(node));
-        !unheard.is_empty()
+        unheard.lock().retain(|node| owing.contains_key(node));
     }
 }
 
@@ -134,7 +132,7 @@ impl Arrivals {
             flow.note(window, faults_max, now_unix_ms);
             flow.progress.note(window.boxes.keys().copied().collect(), link, now_unix_ms - window.close_unix_ms);
             if !flow.is_flowing && now_unix_ms >= window.grace_end_unix_ms {
-                flow.is_flowing = flow.awaits_a_word(&window.boxes, link);
+                flow.inquire(&window.boxes, link);
             }
             self.flows.insert(key, flow);
         }
@@ -155,9 +153,11 @@ impl Arrivals {
         }
     }
 
-    /// Whether files that were on their way when the grace ended are still coming in, or may be.
-    pub fn is_flowing(&self, schedule: &str, window: Window) -> bool {
-        self.flows.get(&(schedule.to_owned(), window)).is_some_and(|flow| flow.is_flowing)
+    /// Whether files that were on their way when the grace ended are still coming in, or may be from a box that `counts`.
+    pub fn is_flowing(&self, schedule: &str, window: Window, counts: impl Fn(NodeId) -> bool) -> bool {
+        self.flows.get(&(schedule.to_owned(), window)).is_some_and(|flow| {
+            flow.is_flowing || flow.inquiry.iter().any(|(unheard, _)| unheard.lock().iter().copied().any(&counts))
+        })
     }
 
     pub fn is_slow(&self, node: NodeId) -> bool {
@@ -209,7 +209,7 @@ mod tests {
             let (schedule, owing) = (String::new(), (1..=owing).map(|node| (NodeId(node), 0)).collect());
             let awaited = Awaited { schedule, window, close_unix_ms: 0, grace_end_unix_ms: 3_000, boxes: owing };
             arrivals.note(&[awaited], &boxes[0].1, 1, now);
-            if now >= 3_000 && !arrivals.is_flowing("", window) {
+            if now >= 3_000 && !arrivals.is_flowing("", window, |_| true) {
                 return now;
             }
             sleep(Duration::from_millis(100)).await;

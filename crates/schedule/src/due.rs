@@ -274,13 +274,13 @@ impl Outlook<'_> {
         Some((if is_behind { Reason::Behind } else { reason }, submission))
     }
 
-    /// For its first job.
+    /// For its first job. The word of a poor segment's box may never come, and its files would be left out at the cut-off.
     fn awaits_files(&self, &ClosedWindow { of, window, .. }: &ClosedWindow, query: &Query) -> bool {
         let is_late = self.is_late(of, window);
         let is_given_up =
             |node| self.arrivals.is_slow(node) || (is_late && self.verdicts.reach.is_on_poor_segment(node));
         let is_in_grace = self.now_unix_ms < self.arrivals.grace_end_unix_ms(&of.schedule, window);
-        (is_in_grace || self.arrivals.is_flowing(&of.name, window))
+        (is_in_grace || self.arrivals.is_flowing(&of.name, window, |it| !self.verdicts.reach.is_on_poor_segment(it)))
             && !self.owing_boxes(&query.tables, window, query.range.as_ref()).into_keys().all(is_given_up)
     }
 
