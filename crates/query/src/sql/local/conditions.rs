@@ -33,9 +33,10 @@ pub fn comparisons_in(expr: &Expr, is_required: bool) -> Vec<(Operator, usize)> 
 pub fn requires(whole: &Expr, part: &Expr, is_required: bool) -> bool {
     let condition = match whole {
         Expr::Alias(_) | Expr::BinaryExpr(BinaryExpr { op: And | Or, .. }) => return is_required,
+        Expr::AggregateFunction(_) if matches!(part, Expr::Case(_)) => return true,
         Expr::AggregateFunction(call) => call.params.filter.as_deref(),
         Expr::WindowFunction(call) => call.params.filter.as_deref(),
-        Expr::Case(case) if case.expr.is_none() && case.else_expr.as_deref().is_none_or(is_nothing) => {
+        Expr::Case(case) if is_required && case.expr.is_none() && case.else_expr.as_deref().is_none_or(is_nothing) => {
             case.when_then_expr.last().map(|(when, _)| &**when)
         }
         _ => None,

@@ -31,6 +31,8 @@ pub struct Value {
     pub drawn: Option<Drawn>,
     /// It may be a row's distance from the window, so any test of it may pick later rows.
     pub is_relative: bool,
+    /// The window's edges or `now()` have gone into it, in any way.
+    pub has_edge: bool,
 }
 
 /// A row's own time, moved and rounded down.
@@ -62,7 +64,7 @@ impl Drawn {
 
 impl From<Kind> for Value {
     fn from(kind: Kind) -> Self {
-        Self { kind, drawn: None, is_relative: false }
+        Self { kind, drawn: None, is_relative: false, has_edge: matches!(kind, Kind::Edge(_) | Kind::Moving) }
     }
 }
 
@@ -87,7 +89,7 @@ impl Value {
     /// Unless `self op bound` is proved to ask for no row from the window's end on. A start before that asks for none.
     pub fn may_pick_later_rows(self, op: Operator, bound: Self, window_us: i64) -> bool {
         let Kind::Edge(edge) = bound.kind else {
-            return self.is_relative || (self.has_time() && bound.kind == Kind::Moving);
+            return self.is_relative || (self.has_time() && bound.has_edge && (bound.moves() || !self.has_edge));
         };
         let row_is_later_by_us = match (self.kind, self.drawn) {
             (Kind::OwnTime | Kind::OtherTime, _) => 0,
@@ -106,7 +108,7 @@ impl Value {
     /// A time that is made of a sender's text or number says nothing of the row's window.
     pub fn typed(self, data_type: &DataType) -> Self {
         let is_time = matches!(data_type, DataType::Timestamp(..) | DataType::Date32 | DataType::Date64);
-        if is_time && self.kind == Kind::Reading { Kind::OtherTime.into() } else { self }
+        if is_time && self.kind == Kind::Reading { Self { kind: Kind::OtherTime, ..self } } else { self }
     }
 
     pub fn either(self, other: Self) -> Self {
@@ -125,14 +127,15 @@ impl Value {
             (false, true) => Kind::Reading,
             (false, false) => Kind::Fixed,
         };
-        Self { kind, drawn: None, is_relative: parts.iter().any(|it| it.is_relative) }
+        let (is_relative, has_edge) = (parts.iter().any(|it| it.is_relative), parts.iter().any(|it| it.has_edge));
+        Self { kind, drawn: None, is_relative, has_edge }
     }
 
     /// Of an aggregate or a window function. The first of `parts` is its first argument.
     pub fn of_many_rows(name: &str, parts: &[Self]) -> Self {
         let is_number = matches!(name, "count" | "sum" | "avg" | "row_number" | "rank" | "dense_rank");
         if !is_number && parts.first().is_some_and(|it| it.has_time()) {
-            return Kind::OtherTime.into();
+            return Self { has_edge: parts[0].has_edge, ..Kind::OtherTime.into() };
         }
         let untimed = |it: &Self| if it.has_time() { Kind::Reading.into() } else { *it };
         Self::mixed(&Vec::from_iter(parts.iter().map(untimed)))

@@ -368,8 +368,8 @@ impl<'a> Walk<'a> {
         let tests = conditions::comparisons_in(expr, is_required);
         if !tests.is_empty() {
             tests.into_iter().for_each(|(op, place)| self.note_test(parts[0], op, parts[place]));
-            let is_relative = matches!(expr, Expr::Case(_)) && Value::mixed(&parts[1..]).is_relative;
-            return Value { is_relative, ..Value::mixed(&parts) };
+            let outcome = Value::mixed(if matches!(expr, Expr::Case(_)) { &parts[1..] } else { &[] });
+            return Value { kind: Value::mixed(&parts).kind, ..outcome };
         }
         match expr {
             Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => self.column(column),
@@ -385,7 +385,7 @@ impl<'a> Walk<'a> {
                 let rows = self.subquery(subquery);
                 self.note_matches(&parts, &rows);
                 parts.extend(rows);
-                Value { is_relative: false, ..Value::mixed(&parts) }
+                Value { kind: Value::mixed(&parts).kind, ..Value::mixed(&[]) }
             }
             _ => {
                 let value = Value::of(expr, &parts, self.window_us);
