@@ -8,6 +8,7 @@
 
 **Fix.** A quote in the middle of a cell is refused, since a file keeps it and PostgreSQL drops it. So is a row of several lines, two of which have a row's
 cells and a time in its place.
+The same tester saw COPY keep the spaces after commas that `load` drops, which gave one meter two keys. COPY now goes by the header, as a file does.
 
 **Test.** `postgres/src/writes/copy_data.rs`: `quotes_swallow_no_rows`, and `tests/postgres/tools_check.py`: `test_copy_has_the_guards_of_a_file`.
 

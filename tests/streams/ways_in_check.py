@@ -483,11 +483,30 @@ class Exports(unittest.TestCase):
         for _ in range(2):
             xorcast(load, "--values", "as_in_queries")
         self.assertEqual(totals("spelled"), "2,2.000")
-        xorcast(load, "--values", "as_in_files")
+        other_way = senders_check.run(f"{load} --values as_in_files")
+        self.assertIn("withdraw the file first", other_way.stderr)
+        create("meters_own", "interval_end_seconds = 60")
+        xorcast("load --table meters_own spelled.csv --values as_in_files")
         moved = xorcast(
-            f"sql --window {iso(START - 60)}", "SELECT count(*) FROM spelled"
+            f"sql --window {iso(START - 60)}", "SELECT count(*) FROM meters_own"
         )
         self.assertEqual(moved.split()[-1], "2")
+
+    def test_an_output_has_its_own_digest_and_the_guards_of_a_file(self) -> None:
+        create("again", "interval_end_seconds = 60, require_line_end = true")
+        header, *rows = csv(range(1)).splitlines()
+        text = f"{header},pf\n" + "".join(f"{row},0.25\n" for row in rows)
+        load = "load --table again again.csv --values as_in_queries"
+        (ROOT / "again.csv").write_text(text[:-2])
+        self.assertIn("cut short", senders_check.run(load).stderr)
+        (ROOT / "again.csv").write_text(text)
+        xorcast(load)
+        for column in ["note VARCHAR", "pf DOUBLE"]:
+            xorcast("table alter --sql", f"ALTER TABLE again ADD COLUMN {column}")
+            xorcast(load)
+            self.assertEqual(totals("again"), "2,2.000")
+        added = xorcast(f"sql --window {iso(START)}", "SELECT sum(pf) FROM again")
+        self.assertEqual(added.split()[-1], "0.5")
 
     def test_an_export_loads_back_as_it_was(self) -> None:
         (ROOT / "ends.csv").write_text(csv(range(60, 61)))

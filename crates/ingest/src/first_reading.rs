@@ -37,6 +37,13 @@ impl Error {
 }
 
 impl Ingester {
+    /// The one that reads a file for this table as an output.
+    pub async fn for_outputs(&self, table: &TableInfo) -> Result<Self> {
+        let (engine, definition) = (self.engine.clone(), table.definition.clone());
+        let definition = self.cpu.brief(move || engine.definition_for_outputs(&definition)).await?;
+        Ok(Self { definition_for_outputs: Some(definition), ..self.clone() })
+    }
+
     /// The log had this `table` at `position`.
     pub async fn reading_as(
         &self,
@@ -47,10 +54,12 @@ impl Ingester {
         name: String,
     ) -> Result<Self> {
         let (engine, present) = (self.engine.clone(), table.definition.clone());
+        let is_output = self.definition_for_outputs.is_some();
         let plan = move || {
+            let own = |it: &String| if is_output { engine.definition_for_outputs(it) } else { Ok(it.clone()) };
             let stored = first.stored_by.as_ref().unwrap_or(&first.definition);
             let Rereading { definition, gain } =
-                engine.plan_rereading([&first.definition, stored, &present], &path, &name)?;
+                engine.plan_rereading([&own(&first.definition)?, &own(stored)?, &own(&present)?], &path, &name)?;
             // A definition holds from the entry after the one that brings it.
             let at = if gain == Gain::ColumnsByPresentOptions { position + 1 } else { first.at };
             Result::Ok(Repeat { first: FirstReading { definition, ..first }, gain, at })
@@ -120,7 +129,8 @@ impl Ingester {
     }
 
     pub(crate) fn definition_for(&self, table: &TableInfo) -> String {
-        self.first_reading().map_or(&table.definition, |first| &first.definition).clone()
+        let present = self.definition_for_outputs.as_ref().unwrap_or(&table.definition);
+        self.first_reading().map_or(present, |first| &first.definition).clone()
     }
 
     /// Reading it a third time would not help.

@@ -95,6 +95,8 @@ pub struct Ingester {
     pub passing: Option<Digest>,
     /// See [`Self::reading_as`].
     pub repeat: Option<first_reading::Repeat>,
+    /// See [`Self::for_outputs`].
+    pub definition_for_outputs: Option<String>,
 }
 
 impl Ingester {

@@ -199,8 +199,6 @@ pub struct FileNotes {
     pub doubtful_titles: Option<String>,
     /// A refusal, if one of its unread columns may be a misspelling of a reading that it lacks.
     pub misspelling: Option<String>,
-    /// It is CSV that is spelled as an output, and the table's options would give an output other values.
-    pub may_be_output: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -349,8 +347,13 @@ pub trait Engine: Send + Sync {
         Ok(FileNotes::default())
     }
 
-    /// Makes a file of an output's rows, which the table reads without its options.
-    fn keep_values(&self, _definition: &str, _output: &Path, _name: &str, _file: Sink<'_>) -> Result<()> {
+    /// Whether it is CSV that is spelled as an output, and the table's options would give an output other values.
+    fn may_be_output(&self, _definition: &str, _path: &Path, _name: &str) -> bool {
+        false
+    }
+
+    /// That of the same table, if it read values as an output spells them.
+    fn definition_for_outputs(&self, _definition: &str) -> Result<String> {
         Err(EngineError::Invalid("this engine reads no outputs".into()))
     }
 

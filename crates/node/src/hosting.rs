@@ -42,6 +42,7 @@ impl Node {
             live,
             passing: None,
             repeat: None,
+            definition_for_outputs: None,
         }
     }
 }

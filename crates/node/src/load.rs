@@ -57,6 +57,18 @@ struct Request {
     is_refused: Option<bool>,
 }
 
+/// What is staged.
+#[derive(Clone, Copy)]
+pub(crate) enum Kind {
+    File,
+    /// Its values are as a query gives them.
+    Output,
+    /// It was made of a request's rows, of which these were left out.
+    OfRequest {
+        refused_rows: u64,
+    },
+}
+
 pub struct LoadError {
     pub error: Error,
     /// It came after the log was asked to list the files.
@@ -117,13 +129,12 @@ impl Node {
         key: &str,
         pushed: Pushed,
     ) -> Result<api::Acknowledged> {
-        self.stage_without(None, who, table, source, key, pushed).await
+        self.stage_file(Kind::File, who, table, source, key, pushed).await
     }
 
-    /// For a file that was made of a request's rows, `refused_rows` were left out before.
-    pub(crate) async fn stage_without(
+    pub(crate) async fn stage_file(
         &self,
-        refused_rows: Option<u64>,
+        kind: Kind,
         who: &str,
         table: &str,
         source: Option<&str>,
@@ -134,6 +145,11 @@ impl Node {
         check_file_name(&delivery.name)?;
         let (position, table) = ingester.position_and_table(table).await?;
         let table = &self.windowed(table).await?;
+        let (ingester, refused_rows) = match kind {
+            Kind::File => (ingester.clone(), None),
+            Kind::Output => (ingester.for_outputs(table).await?, None),
+            Kind::OfRequest { refused_rows } => (ingester.clone(), Some(refused_rows)),
+        };
         let (check_is_unchanged, own) = (&delivery.watch(), ingester.digests_of(delivery).await?);
         let [sha256, blake3] = [own.sha256, own.blake3].map(|it| identity(&delivery.name, it));
         let digests = Digests { sha256, blake3, ..own };

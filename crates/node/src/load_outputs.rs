@@ -1,11 +1,9 @@
 //! A load says whether a file is an output, if that decides its values and its spelling does not.
 
-use std::io::Write as _;
-
-use tempfile::NamedTempFile;
 use xorcast_ingest::Delivery;
 
 use crate::api::{Acknowledged, Values};
+use crate::load::Kind;
 use crate::push::Pushed;
 use crate::{Error, Node, Result};
 
@@ -20,27 +18,18 @@ impl Node {
         key: &str,
         pushed: Pushed,
     ) -> Result<Acknowledged> {
-        let (engine, definition) = (self.engine.clone(), self.windowed_table(table).await?.definition);
-        let Delivery { name, path, .. } = pushed.delivery.clone();
-        if values == Some(Values::AsInQueries) {
-            let mut file = NamedTempFile::new_in(self.scratch.folder())?;
-            let keep = move || {
-                engine.keep_values(&definition, &path, &name, &mut |piece| Ok(file.write_all(&piece)?))?;
-                Result::Ok(file.into_temp_path())
-            };
-            let kept = self.cpu.in_background().heavy(keep).await?;
-            let delivery = Delivery { path: kept.to_path_buf(), ..pushed.delivery };
-            return self.stage(who, table, source, key, delivery.into()).await;
+        if values.is_none() {
+            let (engine, definition) = (self.engine.clone(), self.windowed_table(table).await?.definition);
+            let Delivery { name, path, .. } = pushed.delivery.clone();
+            if self.cpu.in_background().heavy(move || engine.may_be_output(&definition, &path, &name)).await {
+                return Err(Error::invalid(format!(
+                    "{}: it is spelled as an output of xorcast, whose values the table's options would change. If it is \
+                     one, give --values as_in_queries, and otherwise --values as_in_files",
+                    pushed.delivery.name
+                )));
+            }
         }
-        // A file that cannot be read is refused later, or is known as a repeat.
-        let may_be_output = move || engine.examine_file(&definition, &path, &name).is_ok_and(|it| it.may_be_output);
-        if values.is_none() && self.cpu.brief(may_be_output).await {
-            return Err(Error::invalid(format!(
-                "{}: it is spelled as an output of xorcast, whose values the table's interval_end_seconds or thousands_mark \
-                 would change. If it is one, give --values as_in_queries, and otherwise --values as_in_files",
-                pushed.delivery.name
-            )));
-        }
-        self.stage(who, table, source, key, pushed).await
+        let kind = if values == Some(Values::AsInQueries) { Kind::Output } else { Kind::File };
+        self.stage_file(kind, who, table, source, key, pushed).await
     }
 }

@@ -108,7 +108,15 @@ impl Node {
             let name = format!("{}-{}.rows", Window { start_unix_s: self.best_unix_ms() / 1000 }, files.len() + 1);
             let pushed = Delivery { name, path: path.to_path_buf(), content }.into();
             let refused_rows = statements(own).map(|it| it.refused_rows).sum();
-            self.stage_without(Some(refused_rows), who, &table.name, Some(source), &key, pushed).await?;
+            self.stage_file(
+                crate::load::Kind::OfRequest { refused_rows },
+                who,
+                &table.name,
+                Some(source),
+                &key,
+                pushed,
+            )
+            .await?;
             files.push(api::StagedFile { node: node.clone(), key });
         }
         self.load_input(who, api::Load { table: table.name, files, replaces: Vec::new() }).await.map(drop)

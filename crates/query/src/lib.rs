@@ -92,8 +92,12 @@ impl Engine for SqlEngine {
         Table::parse(definition)?.examine(path, name)
     }
 
-    fn keep_values(&self, definition: &str, output: &Path, name: &str, file: Sink<'_>) -> Result<()> {
-        Table::parse(definition)?.keep_values(output, name, file)
+    fn may_be_output(&self, definition: &str, path: &Path, name: &str) -> bool {
+        Table::parse(definition).is_ok_and(|table| table.may_be_output(path, name))
+    }
+
+    fn definition_for_outputs(&self, definition: &str) -> Result<String> {
+        Ok(Table::parse(definition)?.for_outputs().definition().to_owned())
     }
 
     fn read_file(&self, definition: &str, path: &Path, name: &str, chunks: Sink<'_>) -> Result<u64> {

@@ -101,6 +101,12 @@ impl Table {
         Self { options: Options { optional: self.options.optional.clone(), ..Options::default() }, ..self.clone() }
     }
 
+    /// It reads values as an output spells them. Its key and its guards stay.
+    pub fn for_outputs(&self) -> Self {
+        let options = self.options.without_spellings();
+        Self { definition: canonical(&self.name, self.schema.fields(), &options), options, ..self.clone() }
+    }
+
     /// For a table that will only ever have one file, so that no other can have a repeated hour's other pass.
     pub fn of_one_file(&self) -> Self {
         let options = Options { is_only_file: self.options.maps_one_way(), ..self.options.clone() };

@@ -92,6 +92,36 @@ pub(crate) struct Options {
     pub survives_segment: bool,
 }
 
+impl Options {
+    /// Without those that say how a file spells its rows.
+    pub fn without_spellings(&self) -> Self {
+        Self {
+            nulls: BTreeSet::new(),
+            timestamp_format: None,
+            date_format: None,
+            time_format: None,
+            time_zone: None,
+            repeated_hour: None,
+            is_single_pass: false,
+            is_only_file: false,
+            skipped_hour: None,
+            series: Vec::new(),
+            timestamp_columns: Vec::new(),
+            interval_end_s: None,
+            decimal_mark: None,
+            thousands_mark: None,
+            delimiter: None,
+            encoding: None,
+            header: None,
+            comments: Vec::new(),
+            footers: Vec::new(),
+            has_trailing_delimiter: false,
+            short_rows: None,
+            ..self.clone()
+        }
+    }
+}
+
 /// An option whose value is one of a few words.
 trait Choice: Copy + PartialEq + 'static {
     const WORDS: &[(&str, Self)];

@@ -219,21 +219,31 @@ fn our_own_parquet_loads_back_with_the_date_and_time_that_ended_each_interval() 
 /// The output has the very bytes that a meter which stamps in UTC would send for the interval before.
 #[test]
 fn a_csv_that_is_spelled_as_an_output_is_noted_if_it_would_move_and_can_keep_its_values() {
-    let (file, output) = (tempfile::NamedTempFile::new().unwrap(), "2027-01-05T10:00:00Z,1.500\n");
-    let table = |options: &str| format!("(ts TIMESTAMP, kw DECIMAL(9, 3)) WITH ({options})");
+    let (file, output) = (tempfile::NamedTempFile::new().unwrap(), "#ü,2027-01-05T10:00:00Z,1.500\n");
+    let table = |options: &str| format!("(feeder VARCHAR, ts TIMESTAMP, kw DECIMAL(9, 3)) WITH ({options})");
     let parsed = |options| xorcast_table::Table::parse(&format!("CREATE TABLE t {}", table(options))).unwrap();
     let is_noted = |options, row: &str| {
-        std::fs::write(&file, format!("ts,kw\n{row}")).unwrap();
-        parsed(options).examine(file.path(), "in").unwrap().may_be_output
+        std::fs::write(&file, format!("feeder,ts,kw\n{row}")).unwrap();
+        parsed(options).may_be_output(file.path(), "in")
     };
-    assert!(!is_noted("time_zone = 'Europe/Paris'", output));
-    for options in ["interval_end_seconds = 900", "decimal_mark = ',', thousands_mark = '.'"] {
-        assert!(!is_noted(options, "2027-01-05 10:00,1\n") && is_noted(options, output));
-        let mut kept = Vec::new();
-        parsed(options)
-            .keep_values(file.path(), "in", &mut |piece| Ok(std::io::Write::write_all(&mut kept, &piece)?))
-            .unwrap();
-        assert_eq!(read(&table(options), kept).unwrap(), output);
+    let zone = "time_zone = 'Europe/Paris'";
+    assert!(!is_noted(zone, output) && is_noted(zone, "a,2027-01-05 10:00:00.000000,1.500\n"));
+    for options in [
+        "interval_end_seconds = 900",
+        "decimal_mark = ',', thousands_mark = '.'",
+        "encoding = 'windows-1252'",
+        "comment = '#'",
+        "footer = '#'",
+        "null = '#ü'",
+    ] {
+        assert!(!is_noted(options, "a,2027-01-05 10:00,1\n") && is_noted(options, output), "{options}");
+        let for_outputs = parsed(options).for_outputs();
+        let definition = &for_outputs.definition()[for_outputs.definition().find('(').unwrap()..];
+        assert_eq!(read(definition, format!("feeder,ts,kw\n{output}")).unwrap(), output);
+    }
+    let meters = "null = ('NA', '-999'), comment = '#', encoding = 'windows-1252'";
+    for rows in ["a,{},1\n", "a,{},-999\n", "NA,{},NA\n", "a,{},1\n# the end\n"] {
+        assert!(!is_noted(meters, &rows.replace("{}", "2027-01-05T10:00:00Z")), "{rows}");
     }
 }
 

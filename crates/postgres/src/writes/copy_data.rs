@@ -36,13 +36,16 @@ pub struct Cutter {
     /// In CSV inside quotes, and in text after a backslash.
     is_escaped: bool,
     has_ended: bool,
+    /// Whether the header has spaces around its names, so that those around text are padding. `None` until it has come.
+    is_padded: Option<bool>,
     lines: Lines,
 }
 
 impl Cutter {
     pub fn new(layout: &Layout, lines: Lines) -> Self {
         let (is_csv, delimiter, null) = (layout.is_csv, layout.delimiter(), layout.null().into());
-        Self { is_csv, delimiter, null, line: Vec::new(), is_escaped: false, has_ended: false, lines }
+        let is_padded = (!is_csv || !layout.has_header).then_some(false);
+        Self { is_csv, delimiter, null, line: Vec::new(), is_escaped: false, has_ended: false, is_padded, lines }
     }
 
     /// Gives each whole line's cells, each ended by a zero byte, and their number. NULL is an empty cell.
@@ -54,6 +57,10 @@ impl Cutter {
                 let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
                 self.has_ended |= line == b"\\.";
                 if !self.has_ended {
+                    self.is_padded.get_or_insert_with(|| {
+                        let names = line.split(|&byte| byte == self.delimiter);
+                        names.clone().filter(|name| name.trim_ascii() != *name).count() * 2 >= names.count()
+                    });
                     let (count, last_cell) = self.cut(line, &mut cells)?;
                     self.lines.check(line, &cells, count)?;
                     self.lines.note_last_cell(&line[last_cell..]);
@@ -123,7 +130,14 @@ impl Cutter {
                     _ => cells.push(byte),
                 }
             }
-            if line[start..at] == self.null {
+            let mut cell = &line[start..at];
+            if self.is_padded == Some(true) {
+                let (before, bare) = (cell.len() - cell.trim_ascii_start().len(), cell.trim_ascii());
+                cells.truncate(cells.len() - (cell.len() - before - bare.len()));
+                cells.drain(first..first + before);
+                cell = bare;
+            }
+            if cell == self.null {
                 cells.truncate(first);
             } else if cells[first..].contains(&0) {
                 return Err("it has a zero byte".into());
@@ -161,13 +175,12 @@ mod tests {
     use super::*;
 
     fn cut(is_csv: bool, data: &str) -> Result<String, String> {
-        cut_for("", is_csv, data)
+        cut_for("", Layout { is_csv, ..Layout::default() }, data)
     }
 
-    fn cut_for(options: &str, is_csv: bool, data: &str) -> Result<String, String> {
+    fn cut_for(options: &str, layout: Layout, data: &str) -> Result<String, String> {
         let table =
             Table::parse(&format!("CREATE TABLE r (ts TIMESTAMP, note VARCHAR, kw INTEGER) {options}")).unwrap();
-        let layout = Layout { is_csv, ..Layout::default() };
         let lines = Lines::new(&table.info(), &["ts", "note", "kw"].map(String::from), &layout).unwrap();
         let (mut cutter, mut all) = (Cutter::new(&layout, lines), String::new());
         let mut row = |cells: &[u8], count| {
@@ -188,6 +201,13 @@ mod tests {
     }
 
     #[test]
+    fn spaces_are_padding_if_the_header_has_them() {
+        let cut = |data| cut_for("", Layout { is_csv: true, has_header: true, ..Layout::default() }, data).unwrap();
+        assert_eq!(cut("a, b, c\nx , \" y \" ,  \n"), "a|b|c|3x| y ||3");
+        assert_eq!(cut("a,b\nx , y\n"), "a|b|2x | y|2");
+    }
+
+    #[test]
     fn quotes_swallow_no_rows() {
         let rows = |notes: [&str; 3]| String::from_iter(notes.map(|it| format!("2027-01-05 10:00,{it},5\n")));
         for notes in [["2\" pipe", "ok", "2\" pipe"], ["\"", "ok", "\""], ["\"old", "3\"", "ok"], ["a \"b\"", "", ""]] {
@@ -201,7 +221,8 @@ mod tests {
     fn a_last_line_without_an_end_is_judged_as_in_a_file() {
         for (is_csv, start) in [(true, "t,a,"), (false, "t\ta\t")] {
             let ending = |last: &str| format!("{}{start}{last}", format!("{start}1250\n").repeat(5));
-            let is_taken = |options, last| cut_for(options, is_csv, &ending(last)).is_ok();
+            let is_taken =
+                |options, last| cut_for(options, Layout { is_csv, ..Layout::default() }, &ending(last)).is_ok();
             assert!(is_taken("", "1250") && is_taken("", "12\n") && !is_taken("", "12") && !is_taken("", ""));
             assert!(is_taken("WITH (trust_last_line = true)", "12"));
             let strict = "WITH (require_line_end = true)";

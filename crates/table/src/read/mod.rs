@@ -173,7 +173,6 @@ impl Table {
         let examine = || {
             let source = open(self, path, name)?;
             let has_unnamed = matches!(&source, Source::Csv(file) if file.has_unnamed_values());
-            let may_be_output = matches!(&source, Source::Csv(file) if self.would_change(file));
             let (keys, origins, open_last_line, doubtful_titles) = match source {
                 Source::Parquet(file) => (file.keys, file.origins, None, None),
                 Source::Csv(mut file) => {
@@ -195,7 +194,6 @@ impl Table {
                 open_last_line,
                 doubtful_titles,
                 misspelling,
-                may_be_output,
             })
         };
         outcome_of(examine(), path, name)
