@@ -46,12 +46,11 @@ const answerWith = (page, json, status = 200) => page.route("**/v1/warnings?", (
 test("a box that is paused or dead gives no all-clear", async (t) => {
   xorcast("warning dismiss --name hot --key <b>Mill</b>");
   const page = await open(t, { box: 2 });
-  await page.locator("#warnings h2").waitFor();
-  const calm = await textOf(page, "#warnings h2");
+  await untilTitle(page, "No warnings");
   for (const [fault, cure] of [["pause", "resume"], ["kill", "restart"]]) {
     xorcast(`cluster fault ${fault} n002`);
     await untilTitle(page, "Warnings are unknown").finally(() => xorcast(`cluster fault ${cure} n002`));
-    await untilTitle(page, calm);
+    await untilTitle(page, "No warnings");
   }
 });
 

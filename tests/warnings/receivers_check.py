@@ -635,7 +635,6 @@ class Warnings(unittest.TestCase):
 
     def test_an_island_raises_a_warning_from_history_that_is_sifted(self) -> None:
         own = WEST if leader() < 6 else NORTH
-        self.addCleanup(xorcast, f"warning dismiss --name risen --key {own}")
         self.set_alert(
             "risen", f"--lookback {40 * WINDOW_S} --handles-gaps results.load"
         )

@@ -125,7 +125,11 @@ impl View {
                 notices.extend(repeats.map(|it| Notice { unknown: unknown.clone(), ..it.ended(*version) }));
             } else {
                 let last_end = held.iter().filter(|it| !it.is_firing).map(|it| it.version).max();
-                let raised = [Some(*since), *grounded].into_iter().find(|&it| it > last_end).flatten();
+                // A lone box that is cut off goes on finding itself stale. Once the grid has denied that, it stays denied.
+                let is_denied =
+                    matches!(topic.subject, Subject::Stale(Some(_))) && last_end.is_some_and(|it| !it.is_live());
+                let raised =
+                    [Some(*since), grounded.filter(|_| !is_denied)].into_iter().find(|&it| it > last_end).flatten();
                 notices.extend(raised.map(|it| notice(it.name())));
             }
         }

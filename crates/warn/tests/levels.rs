@@ -496,6 +496,31 @@ fn an_island_that_is_stale_says_so_whatever_an_earlier_box_said_and_one_that_tak
 }
 
 #[test]
+fn a_lone_box_and_the_grid_do_not_take_turns_over_its_staleness() {
+    for is_broker in [false, true] {
+        let (mut receiver, own) = (Receiver { is_broker, ..Receiver::default() }, SegmentId(2));
+        let (mut lone, mut of_lone) = (Judge::new(&Board::default(), 0, island_of(own)), Sender::default());
+        for index in 3..10 {
+            lone.look(index, None);
+            receiver.visit(&lone, &mut of_lone);
+            receiver.visit(&judge_at(Place::default(), index, [Load::Fine; 3]), &mut Sender::default());
+        }
+        assert_eq!(receiver.raised[&stale(Some(own))], 1);
+    }
+}
+
+#[test]
+fn an_all_clear_that_the_board_has_shed_reaches_a_broker_that_cannot_be_read_whole() {
+    let (mut judge, mut sender) = (judge_at(Place::default(), 1, [Load::Over; 3]), Sender::default());
+    let mut broker = Receiver { is_broker: true, ..Receiver::default() };
+    broker.visit(&judge, &mut sender);
+    judge.look(2, Some(finding(2, 1, [Load::Fine; 3])));
+    judge.0.board.levels.clear();
+    broker.visit(&judge, &mut sender);
+    assert_eq!(KEYS.map(|key| broker.firing(&topic(key))), [0; 3]);
+}
+
+#[test]
 fn staleness_by_a_clock_that_was_ahead_ends_with_a_fresh_result() {
     let mut ahead = Judge::new(&Board::default(), 0, island_of(SegmentId(2)));
     ahead.look(1_000, None);

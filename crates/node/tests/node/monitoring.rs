@@ -42,3 +42,11 @@ async fn assert_slot_is_missed(site: &Site) {
 async fn no_two_parts_of_a_box_take_the_same_service() {
     assert_eq!(Site::small().await.nodes[0].link.services_served_twice(), []);
 }
+
+#[tokio::test(start_paused = true)]
+async fn all_who_ask_for_the_warnings_share_one_list() {
+    let site = Site::small().await;
+    site.schedule(0).await;
+    let lists = futures::future::try_join_all((0..100).map(|_| site.nodes[4].warnings())).await.unwrap();
+    assert!(!lists[0].node.is_empty() && lists.iter().all(|it| std::sync::Arc::ptr_eq(it, &lists[0])));
+}

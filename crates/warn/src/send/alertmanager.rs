@@ -115,6 +115,8 @@ fn filters_of(scope: &Scope, further: &Texts) -> Vec<Vec<String>> {
             None => parts.push((alert, key)),
         }
     }
+    // A visit without topics still shows whether it lets this box ask.
+    parts.extend(parts.is_empty().then(Default::default));
     let filters = |(alert, keys): (_, String)| [filter("schedule", &pattern(alert)), filter("key", &keys)];
     parts.into_iter().map(|part| own.iter().cloned().chain(filters(part)).collect()).collect()
 }
