@@ -1,7 +1,7 @@
 //! How a command ends: what it prints, and the exit code that scripts see.
 
 use std::fmt::Display;
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 use std::path::Path;
 use std::process::ExitCode;
 
@@ -9,6 +9,8 @@ use futures::future::OptionFuture;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use xorcast_model::engine::EngineError;
 use xorcast_node::{Error, ErrorKind};
+
+use crate::terminal;
 
 pub const CODES: &str = "Exit codes: 0 done; 2 bad arguments, SQL or input; 3 the job ID is taken by a different job;
 4 the job failed or cannot run now; 5 --timeout passed, and the job may still commit.";
@@ -47,16 +49,32 @@ fn heeds_hangups() -> bool {
     ignored.is_some_and(|mask| mask & 1 == 0)
 }
 
-/// Like `println!`, but a reader that has gone away is not an error.
+/// One line, whatever users' text is in it.
 pub fn print(text: impl Display) -> anyhow::Result<()> {
+    write_out(&terminal::one_line(&text.to_string()))
+}
+
+/// JSON, SQL or a table. A file or a pipe gets it as it is.
+pub fn print_lines(text: impl Display) -> anyhow::Result<()> {
+    let text = text.to_string();
+    write_out(&if io::stdout().is_terminal() { terminal::lines(&text) } else { text })
+}
+
+/// A reader that has gone away is not an error.
+fn write_out(text: &str) -> anyhow::Result<()> {
     match writeln!(io::stdout(), "{text}") {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(()),
     }
 }
 
+/// On standard error.
+pub fn remark(text: impl Display) {
+    _ = writeln!(io::stderr(), "{}", terminal::lines(&text.to_string()));
+}
+
 pub fn report(error: &anyhow::Error) -> ExitCode {
-    _ = writeln!(io::stderr(), "xorcast: {error:#}");
+    eprintln!("xorcast: {error:#}");
     match error.downcast_ref() {
         Some(Interrupted(kind)) => SIGNALLED + kind.as_raw_value() as u8,
         None => code_of(error),

@@ -1,5 +1,10 @@
 //! The `xorcast` program: a box, a segment's emulator, and the commands that drive them.
 
+/// Takes the place of the standard one in all modules below, since messages quote users' text.
+macro_rules! eprintln {
+    ($($words:tt)*) => { crate::exit::remark(format_args!($($words)*)) };
+}
+
 mod backup;
 mod bench;
 mod client;
@@ -18,6 +23,7 @@ mod input;
 mod progress;
 mod sandbox;
 mod task;
+mod terminal;
 mod tls;
 
 use std::process::ExitCode;

@@ -16,7 +16,7 @@ use super::figures::{Summary, header};
 use super::standing::collectors::{Collector, backlog};
 use super::standing::meter::{Meter, Used};
 use crate::cluster::{Cluster, TemporaryCluster};
-use crate::exit::print;
+use crate::exit::print_lines;
 use crate::files::{name_of, write_json};
 use crate::progress::Step;
 use crate::task::{Task, WINDOW};
@@ -55,7 +55,7 @@ pub async fn run(args: &Args, task: &Task, expected_sha256: &str, output: &Path)
     let summary = Summary::new(Shuffle::Coded, runs);
     report["summary"] = json!(summary);
     args.json.iter().try_for_each(|path| write_json(path, &report))?;
-    print(summary.table())
+    print_lines(summary.table())
 }
 
 /// Returns once every file has left its spool.

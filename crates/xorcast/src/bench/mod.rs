@@ -24,7 +24,7 @@ use self::args::Clock;
 use self::figures::{Run, Summary, airtime_table, header};
 use self::session::Session;
 use crate::config::{CONFIG_FILE, Config};
-use crate::exit::{bad_input, print};
+use crate::exit::{bad_input, print, print_lines};
 use crate::files::{WholeFile, sha256_of, temporary_folder, write_json};
 use crate::generate::Workload;
 use crate::host::now_unix_ms;
@@ -119,11 +119,11 @@ pub async fn bench(args: Args) -> Result<()> {
     let config = &session.cluster().config;
     let bits_per_second = config.network.segments[0].share_bits_per_second;
     let summaries: Vec<_> = shuffles.iter().map(|&shuffle| Summary::of(&runs, shuffle, bits_per_second)).collect();
-    summaries.iter().try_for_each(|summary| print(summary.table()))?;
+    summaries.iter().try_for_each(|summary| print_lines(summary.table()))?;
     runs.iter()
         .max_by(|a, b| a.seconds.total_cmp(&b.seconds))
         .into_iter()
-        .try_for_each(|run| print(airtime_table(run)))?;
+        .try_for_each(|run| print_lines(airtime_table(run)))?;
     let mut figures = header(&args, config, &expected_sha256);
     figures["input"] = json!(session.inputs());
     figures["explanation"] = json!(session.explanation().await?);

@@ -11,7 +11,7 @@ use xorcast_node::api::{AuditEntry, Job, JobInput};
 
 use super::ClusterArg;
 use crate::client::Client;
-use crate::exit::{bad_file, print};
+use crate::exit::{bad_file, print, print_lines};
 use crate::files::{WholeFile, sha256_of, temporary_folder, write_json};
 use crate::progress::Step;
 use crate::task::{REFERENCE_MEMORY_MIB, Task, TaskArgs};
@@ -55,7 +55,11 @@ pub async fn execute(command: Command) -> Result<()> {
     match command {
         Command::Log { cluster, limit, json } => {
             let entries = read_log(&cluster.client()?, limit).await?;
-            if json { print(serde_json::to_string_pretty(&entries)?) } else { entries.iter().try_for_each(print_entry) }
+            if json {
+                print_lines(serde_json::to_string_pretty(&entries)?)
+            } else {
+                entries.iter().try_for_each(print_entry)
+            }
         }
         Command::Export { cluster, job_id, to } => {
             let (job, input) = export(&cluster.client()?, &job_id, &to).await?;

@@ -13,7 +13,7 @@ use crate::cluster::process::Lifetime;
 use crate::cluster::{self, Cluster, Fault, GridArgs, founding};
 use crate::config::CONFIG_FILE;
 use crate::deploy::{inventory, upgrade};
-use crate::exit::{bad_input, print};
+use crate::exit::{bad_input, print, print_lines};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -94,7 +94,7 @@ pub async fn execute(command: Command) -> Result<()> {
                 counters["segment"] = segment.0.into();
                 segments.push(counters);
             }
-            print(format_args!("{:#}", json!({ "segments": segments })))
+            print_lines(format_args!("{:#}", json!({ "segments": segments })))
         }
         Command::Fault { cluster, action, nodes } => Cluster::open(&cluster.dir)?.fault(action, &nodes).await,
         Command::Found(cluster) => {
@@ -136,7 +136,7 @@ fn init(InitArgs { cluster, hosts, inventory, grid }: InitArgs) -> Result<()> {
 pub async fn status(args: StatusArgs) -> Result<()> {
     let status: Status = args.cluster.client()?.get("/v1/status", &()).await?;
     if args.json {
-        return print(serde_json::to_string_pretty(&status)?);
+        return print_lines(serde_json::to_string_pretty(&status)?);
     }
     let voters = || status.boxes.iter().filter(|it| it.is_voter);
     print(format_args!(

@@ -18,7 +18,7 @@ use xorcast_node::api::{
 
 use crate::client::Client;
 use crate::cluster::{Cluster, Fault, GridArgs, TemporaryCluster};
-use crate::exit::print;
+use crate::exit::print_lines;
 use crate::files::{sha256_of, temporary_folder};
 use crate::generate::{Recipe, Workload, count};
 use crate::host::now_unix_ms;
@@ -146,7 +146,7 @@ pub async fn demo(Args { rows, grid }: Args) -> Result<()> {
     let text = std::fs::read_to_string(&output)?;
     lines.push(format!("All four results are byte-identical to the reference run's {} lines:\n", text.lines().count()));
     lines.extend(text.lines().take(LINES_SHOWN).map(|line| format!("  {line}")));
-    print(lines.join("\n"))
+    print_lines(lines.join("\n"))
 }
 
 fn highest_peak(result: &[u8]) -> Result<f64> {

@@ -9,7 +9,7 @@ use xorcast_node::api::{Explain, Explanation, Job, JobState};
 use xorcast_node::{Error, ErrorKind};
 
 use super::{ClusterArg, ReportArg, check_name_fits};
-use crate::exit::print;
+use crate::exit::{print, print_lines};
 use crate::files::read_text;
 
 #[derive(Subcommand)]
@@ -64,11 +64,11 @@ pub async fn execute(command: Command) -> Result<()> {
     match command {
         Command::List { cluster, limit, json } => {
             let jobs: Vec<Job> = cluster.client()?.get("/v1/jobs", &[("limit", limit)]).await?;
-            if json { print(serde_json::to_string_pretty(&jobs)?) } else { jobs.iter().try_for_each(print_line) }
+            if json { print_lines(serde_json::to_string_pretty(&jobs)?) } else { jobs.iter().try_for_each(print_line) }
         }
         Command::Show(JobArg { cluster, job_id }) => {
             let job: Job = cluster.client()?.get("/v1/job", &[("id", job_id)]).await?;
-            print(serde_json::to_string_pretty(&job)?)
+            print_lines(serde_json::to_string_pretty(&job)?)
         }
         Command::Fetch { job: JobArg { cluster, job_id }, output, report, provisional } => {
             report.check_with(&output)?;
@@ -106,5 +106,5 @@ fn print_line(job: &Job) -> Result<()> {
 pub async fn explain(args: ExplainArgs) -> Result<()> {
     let request = Explain { sql: read_text(&args.sql)?, windows: args.window.iter().map(Window::to_string).collect() };
     let explanation: Explanation = args.cluster.client()?.post_in_any_order("/v1/explain", &request).await?;
-    print(explanation.text.trim_end())
+    print_lines(explanation.text.trim_end())
 }

@@ -93,7 +93,9 @@ fn announce(Report { job, output_sha256, missing }: &Report) -> Result<()> {
         None => print(format_args!("It may lack later rows, which cannot be counted since a forced recovery"))?,
     }
     if let Some(rows @ 1..) = job.set_aside_rows {
-        print(format_args!("{rows} rows of its files were set aside, because their time is implausible"))?;
+        print(format_args!(
+            "{rows} rows of its files were set aside, for a value that cannot be read or an implausible time"
+        ))?;
     }
     for file in &job.refused_files {
         print(format_args!("{} refused {:?}: {}", file.node, file.name, file.reason))?;

@@ -13,7 +13,7 @@ use xorcast_node::api::{
 };
 
 use super::{ClusterArg, FormatArg, ReportArg};
-use crate::exit::{bad_input, print};
+use crate::exit::{bad_input, print, print_lines};
 use crate::files::{WholeFile, read_text};
 
 #[derive(Subcommand)]
@@ -214,7 +214,7 @@ pub async fn execute(command: Command) -> Result<()> {
         Command::Follow(args) => crate::follow::follow(args).await,
         Command::List(cluster) => {
             let schedules: Vec<Schedule> = cluster.client()?.get("/v1/schedules", &()).await?;
-            print(serde_json::to_string_pretty(&schedules)?)
+            print_lines(serde_json::to_string_pretty(&schedules)?)
         }
         Command::Remove(ScheduleArg { cluster, name }) => {
             let client = cluster.client()?;
@@ -329,5 +329,5 @@ fn announce_backfill(
             listed(&provisional_windows)
         ))?;
     }
-    if expired_windows.is_empty() { Ok(()) } else { print(expired) }
+    if expired_windows.is_empty() { Ok(()) } else { print_lines(expired) }
 }

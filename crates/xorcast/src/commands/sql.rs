@@ -62,7 +62,7 @@ pub async fn sql(args: Args) -> Result<()> {
         has_ended = false;
         if started.clone().await.is_err_and(|it| it.message.ends_with(NO_LIVE_JOB)) {
             let answer = client.query(&request).await?;
-            answer.notices.iter().for_each(|notice| _ = writeln!(io::stderr(), "xorcast: {notice}"));
+            answer.notices.iter().for_each(|notice| eprintln!("xorcast: {notice}"));
             std::fs::write(&path, answer.file)?;
             return tokio::task::spawn_blocking(move || show(&path)).await?;
         }
@@ -79,7 +79,7 @@ pub async fn sql(args: Args) -> Result<()> {
             }
             notices.push(reason);
         }
-        notices.iter().for_each(|notice| _ = writeln!(io::stderr(), "xorcast: {notice}"));
+        notices.iter().for_each(|notice| eprintln!("xorcast: {notice}"));
         client.fetch(job, &path).await?;
         // On a thread of its own, so that a reader who has stopped reading does not hold up a signal.
         tokio::task::spawn_blocking(move || show(&path)).await?

@@ -14,7 +14,7 @@ use xorcast_node::api::{
 
 use super::ClusterArg;
 use crate::client::Client;
-use crate::exit::{bad_input, print};
+use crate::exit::{bad_input, print, print_lines};
 use crate::files::read_text;
 use crate::progress::bytes;
 
@@ -190,11 +190,11 @@ pub async fn execute(command: Command) -> Result<()> {
         Command::Infer { table, files } => {
             let found = files.iter().map(|path| crate::input::scan(path)).collect::<Result<Vec<_>>>()?;
             let files = Vec::from_iter(found.into_iter().flatten().map(|it| (it.path, it.name)));
-            print(xorcast_table::infer(&table, &files).map_err(bad_input)?)
+            print_lines(xorcast_table::infer(&table, &files).map_err(bad_input)?)
         }
         Command::Alter { cluster, sql } => {
             let table: Table = cluster.client()?.post("/v1/table/alter", &AlterTable { statement: sql }).await?;
-            print(table.definition)
+            print_lines(table.definition)
         }
         Command::Drop(TableArg { cluster, table }) => {
             let client = cluster.client()?;
@@ -210,7 +210,7 @@ pub async fn execute(command: Command) -> Result<()> {
         }
         Command::List(cluster) => {
             let tables: Vec<Table> = cluster.client()?.get("/v1/tables", &()).await?;
-            tables.iter().try_for_each(|table| print(&table.definition))
+            tables.iter().try_for_each(|table| print_lines(&table.definition))
         }
         Command::Feeds(TableArg { cluster, table }) => {
             let feeds: Vec<Feed> = cluster.client()?.get("/v1/feeds", &[("table", table)]).await?;

@@ -10,8 +10,9 @@ use xorcast_node::api::{AlertOptions, DismissWarning, RemoveReceiver, Schedule, 
 
 use super::ClusterArg;
 use crate::client::Client;
-use crate::exit::{bad_input, print};
+use crate::exit::{bad_input, print, print_lines};
 use crate::files::read_text;
+use crate::terminal::legible;
 
 const PASSWORD_VARIABLE: &str = "XORCAST_RECEIVER_PASSWORD";
 const NO_RECEIVER: &str = "its warnings are sent nowhere: see `xorcast warning set-receiver`";
@@ -93,7 +94,11 @@ pub async fn execute(command: Command) -> Result<()> {
     match command {
         Command::List { cluster, node, json } => {
             let warnings: Warnings = cluster.client()?.get_in_reach("/v1/warnings", node.as_deref()).await?;
-            if json { print(serde_json::to_string_pretty(&warnings)?) } else { describe(&warnings).try_for_each(print) }
+            if json {
+                print_lines(serde_json::to_string_pretty(&warnings)?)
+            } else {
+                describe(&warnings).try_for_each(print)
+            }
         }
         Command::SetReceiver { cluster, name, mut url, ca, label } => {
             if let (Ok(password), Ok(mut parsed)) = (std::env::var(PASSWORD_VARIABLE), url::Url::parse(&url)) {
@@ -135,7 +140,7 @@ fn describe(Warnings { firing, alerts, receivers, node, island }: &Warnings) -> 
         let figures = figures.iter().map(|(name, cell)| format!("{name} = {cell}")).join(", ");
         let unknown = unknown.as_ref().map(|it| format!(". It is kept, since {it}")).unwrap_or_default();
         match key {
-            Some(key) => format!("FIRING {schedule} {key} since {since}. In {window}: {figures}{unknown}"),
+            Some(key) => format!("FIRING {schedule} {} since {since}. In {window}: {figures}{unknown}", legible(key)),
             None => format!("STALE {schedule} since {since}: {figures}"),
         }
     };
@@ -149,7 +154,7 @@ fn describe(Warnings { firing, alerts, receivers, node, island }: &Warnings) -> 
         let trouble = alert.trouble.as_ref().map(|it| format!(": {it}")).unwrap_or_default();
         lines.push(format!("alert {} {judged}{trouble}", alert.schedule));
         let shown = alert.unknown_keys.iter().take(UNKNOWN_KEYS_SHOWN);
-        lines.extend(shown.map(|(key, reason)| format!("  {key} is unknown: {reason}")));
+        lines.extend(shown.map(|(key, reason)| format!("  {} is unknown: {reason}", legible(key))));
         let rest = alert.unknown_count.saturating_sub(UNKNOWN_KEYS_SHOWN as u64);
         lines.extend((rest > 0).then(|| format!("  and {rest} more are unknown")));
     }
@@ -195,4 +200,16 @@ pub async fn findings(client: &Client) -> Result<Vec<String>> {
         Some(format!("{node} cannot send warnings to receiver {} at {}: {}", it.name, it.url, it.error.as_ref()?))
     });
     Ok(stale.chain(unsent).chain(failing).collect())
+}
+
+#[test]
+fn a_key_cannot_add_a_line_or_pass_for_another() {
+    let warning = |key: &str| {
+        let (since, window, figures) = ("W".into(), "W".into(), Default::default());
+        Warning { schedule: "x".into(), key: Some(key.into()), since, window, figures, unknown: None }
+    };
+    let firing = ["süd", "F1 ", "a\nb\x1b", "a\\nb"].map(warning).into();
+    let lines = describe(&Warnings { firing, ..Default::default() }).collect_vec();
+    let keys = ["süd", r#""F1 ""#, r#""a\nb\u{1b}""#, r#""a\\nb""#];
+    assert_eq!(lines, keys.map(|it| format!("FIRING x {it} since W. In W: ")));
 }

@@ -5,7 +5,7 @@ use clap::Args;
 use xorcast_node::api::{Finalize, Release, Upgrade};
 
 use crate::commands::ClusterArg;
-use crate::exit::print;
+use crate::exit::{print, print_lines};
 
 #[derive(Args)]
 pub struct UpgradeArgs {
@@ -28,7 +28,7 @@ pub async fn execute(UpgradeArgs { cluster, finalize, leave_behind, json }: Upgr
         false => client.get("/v1/upgrade", &()).await?,
     };
     if json {
-        return print(serde_json::to_string_pretty(&found)?);
+        return print_lines(serde_json::to_string_pretty(&found)?);
     }
     let Upgrade { cluster_version, leader, releases, silent } = &found;
     print(format_args!("The cluster version is {cluster_version}. {} leads.", leader.as_deref().unwrap_or("No box")))?;

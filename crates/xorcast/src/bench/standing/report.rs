@@ -11,7 +11,7 @@ use super::outcome::Outcome;
 use super::trial::Turn;
 use crate::bench::Args;
 use crate::bench::figures::{Summary, header};
-use crate::exit::print;
+use crate::exit::print_lines;
 use crate::files::write_json;
 
 /// For each window that is to count.
@@ -46,7 +46,7 @@ impl<'a> Report<'a> {
     }
 
     pub fn add(&mut self, outcome: &Outcome) -> Result<()> {
-        print(outcome.line())?;
+        print_lines(outcome.line())?;
         if let Some(logs) = &self.args.logs {
             let jobs = Vec::from_iter(outcome.jobs.iter().chain(&outcome.further_jobs));
             write_json(&logs.join(format!("window-{}-jobs.json", outcome.window)), &jobs)?;
@@ -64,7 +64,7 @@ impl<'a> Report<'a> {
 
     pub fn end(self) -> Result<()> {
         let (counted, all) = (self.counted.len(), self.windows.len());
-        print(Summary::new(Shuffle::Coded, self.counted).table())?;
+        print_lines(Summary::new(Shuffle::Coded, self.counted).table())?;
         ensure!(
             counted == usize::from(self.args.repeats),
             "only {counted} of {all} windows had every fault before the commit: shorten --fault-span"

@@ -23,7 +23,7 @@ use crate::bench::faults::{self, Strike};
 use crate::bench::meeting::Meeting;
 use crate::client::Client;
 use crate::cluster::{Cluster, Fault};
-use crate::exit::print;
+use crate::exit::print_lines;
 use crate::files::write_json;
 
 /// Before the close: when the leader is looked up and the faults are drawn, and when the meters are read.
@@ -231,7 +231,7 @@ impl<'a> Trial<'a> {
             from_close: self.at_close.as_ref().map(used).unwrap_or_default(),
             whole_window: used(&self.at_opening),
         };
-        print(own.line(cluster.config.network.segments[0].share_bits_per_second))?;
+        print_lines(own.line(cluster.config.network.segments[0].share_bits_per_second))?;
         args.logs.iter().try_for_each(|logs| write_json(&logs.join(format!("window-{}-own.json", own.window)), &own))
     }
 

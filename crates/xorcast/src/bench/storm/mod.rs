@@ -25,7 +25,7 @@ use super::figures::{Summary, header};
 use super::meeting::Meeting;
 use super::standing::meter::Meter;
 use crate::cluster::{Cluster, TemporaryCluster};
-use crate::exit::print;
+use crate::exit::{print, print_lines};
 use crate::files::write_json;
 use crate::host::now_unix_ms;
 use crate::progress::Step;
@@ -185,7 +185,7 @@ pub async fn run(args: &Args, folder: &Path) -> Result<()> {
     let summary = Summary { runs: windows.len(), ..Summary::new(Shuffle::Coded, runs) };
     (report["summary"], report["weather"], report["windows"]) = (json!(summary), json!(weather), json!(windows));
     args.json.iter().try_for_each(|path| write_json(path, &report))?;
-    print(summary.table())?;
+    print_lines(summary.table())?;
     ensure!(windows.iter().all(|window| window.is_served()), "some results did not come within their slots");
     Ok(())
 }

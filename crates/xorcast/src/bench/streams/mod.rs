@@ -23,7 +23,7 @@ use super::storm::{now_unix_s, time_until};
 use super::{Args, ingest};
 use crate::client::Client;
 use crate::cluster::{Cluster, TemporaryCluster};
-use crate::exit::{bad_input, print};
+use crate::exit::{bad_input, print_lines};
 use crate::files::write_json;
 use crate::progress::Step;
 use crate::task::{REFERENCE_MEMORY_MIB, Task, TaskArgs};
@@ -118,7 +118,7 @@ pub async fn run(args: &Args, folder: &Path) -> Result<()> {
     let (mut report, summary) = (header(args, &cluster.config, ""), Summary::new(Shuffle::Coded, runs));
     report["summary"] = json!(summary);
     args.json.iter().try_for_each(|path| write_json(path, &report))?;
-    print(summary.table())
+    print_lines(summary.table())
 }
 
 /// Each window's costs run from the final result before it to its own.
