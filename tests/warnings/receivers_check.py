@@ -421,7 +421,8 @@ class Warnings(unittest.TestCase):
         fetch = f"schedule result --name overload --provisional --output old.csv --window {iso(old)}"
         eventually(
             lambda: (
-                run(fetch).returncode == 0 and NORTH in (ROOT / "old.csv").read_text()
+                run(fetch).returncode == 0
+                and f"{NORTH},53," in (ROOT / "old.csv").read_text()
             )
         )
         where = f"WHERE feeder = '{NORTH}' AND window_start = '{iso(old)}'"

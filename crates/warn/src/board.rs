@@ -108,6 +108,14 @@ impl Level {
         }
     }
 
+    /// The key has not gone after all, if a later result has its readings. What stays is an all-clear like any other.
+    fn end_dismissal(&mut self, sentry: &Sentry, key: &str) {
+        let is_back = |it: &Version| it.is_operators() && sentry.version() > Some(*it) && sentry.is_grounded(key);
+        if let Some(Version { defined_unix_ms, window, .. }) = self.cleared.filter(is_back) {
+            self.cleared = Some(Version::before(defined_unix_ms, Window { start_unix_s: window.start_unix_s + 1 }));
+        }
+    }
+
     fn clear(&mut self, version: Version) {
         if Some(version) > self.version() {
             *self = Self { warning: None, cleared: Some(version) };
@@ -128,7 +136,12 @@ impl Board {
     pub fn follow(&mut self, sentries: &BTreeMap<String, Sentry>, place: &Place, now_unix_ms: i64) {
         let mut bytes = 0;
         for (Topic { alert, subject }, level) in &mut self.levels {
-            let Some(Warning { version, .. }) = level.warning else { continue };
+            let Some(Warning { version, .. }) = level.warning else {
+                if let (Some(sentry), Subject::Key(key)) = (sentries.get(alert), subject) {
+                    level.end_dismissal(sentry, key);
+                }
+                continue;
+            };
             let defined_unix_ms = sentries.get(alert).map(|it| it.terms.defined_unix_ms);
             let sentry = sentries.get(alert).filter(|_| defined_unix_ms == Some(version.defined_unix_ms));
             match (sentry, subject) {

@@ -27,6 +27,9 @@ pub struct Receiver {
     /// Further ones for Alertmanager.
     #[n(2)]
     pub labels: BTreeMap<String, String>,
+    /// When it was set, unless 0.8.0 did that.
+    #[n(3)]
+    pub set_unix_ms: Option<i64>,
 }
 
 /// One that was changed or removed, and has yet to be told so.
@@ -83,6 +86,11 @@ impl Receiver {
     /// Whether both are Alertmanagers with the same labels. They may then be one, under two addresses.
     pub fn is_routed_as(&self, other: &Self) -> bool {
         self.labels == other.labels && [self, other].iter().all(|it| it.address().starts_with("http"))
+    }
+
+    /// What it was told under another says nothing of what it holds now: it may have been closed out since, or by another grid.
+    pub fn identity(&self) -> String {
+        format!("{} {:?} {:?}", self.address(), self.labels, self.set_unix_ms)
     }
 
     /// Without the user and the password.

@@ -93,9 +93,11 @@ enum Need {
 impl Held {
     /// For a receiver that has been changed or removed. A warning there must neither stay for ever as if it were
     /// watched, nor pass for cleared. Alertmanager would go on paging, so there it ends.
-    pub fn farewell(self) -> Vec<Notice> {
+    /// What only an island has stays while there may be one, since that knows of no other receiver.
+    pub fn farewell(self, board: &Board, has_islands: bool) -> Vec<Notice> {
         let (is_firing, unknown) = (self.life.is_none(), Some(FAREWELL.to_owned()));
         let open = self.notices.into_iter().filter(|it| it.is_firing && (it.unknown != unknown || !is_firing));
+        let open = open.filter(|it| !has_islands || !it.version.is_live() || board.warning(&it.topic).is_some());
         open.map(|it| Notice { is_firing, unknown: unknown.clone(), ..it }).collect()
     }
 }

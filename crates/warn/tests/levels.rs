@@ -402,10 +402,16 @@ fn a_receiver_that_holds_too_much_to_be_read_is_told_all_the_same() {
 #[test]
 fn what_one_receiver_has_had_says_nothing_of_another_at_its_address() {
     let (mut judge, mut day) = (judge_at(Place::default(), 1, [Load::Over; 3]), Receiver::default());
-    let mut sender = Sender::new("day".into());
+    let (url, labels) = ("http://room".to_owned(), BTreeMap::new());
+    let first = xorcast_warn::Receiver { url, authority: None, labels, set_unix_ms: Some(1) };
+    let mut sender = Sender::new(first.identity());
     day.visit(&judge, &mut sender);
     judge.0.board.note(&day.advice(&judge, &mut sender).told);
-    assert_eq!(Receiver::default().visit(&judge, &mut Sender::new("night".into())), 3);
+    let (mut night, mut restored) = (first.clone(), first.clone());
+    night.labels.insert("team".into(), "night".into());
+    restored.set_unix_ms = Some(2);
+    let told = [first, night, restored].map(|it| Receiver::default().visit(&judge, &mut Sender::new(it.identity())));
+    assert_eq!(told, [0, 3, 3]);
 }
 
 #[test]
@@ -521,6 +527,18 @@ fn an_all_clear_that_the_board_has_shed_reaches_a_broker_that_cannot_be_read_who
 }
 
 #[test]
+fn a_close_out_during_a_cut_leaves_what_only_an_island_has() {
+    let (mut receiver, away) = (Receiver::default(), SegmentId(2));
+    let grid = judge_at(without(away), 1, [Load::Over, Load::Absent, Load::Fine]);
+    receiver.visit(&grid, &mut Sender::default());
+    receiver.visit(&judge_at(island_of(away), 1, [Load::Absent, Load::Over, Load::Absent]), &mut Sender::default());
+    for (has_islands, left) in [(true, [0, 1, 0]), (false, [0; 3])] {
+        receiver.take(&receiver.read(&Scope::All).farewell(&grid.0.board, has_islands));
+        assert_eq!(KEYS.map(|key| receiver.firing(&topic(key))), left);
+    }
+}
+
+#[test]
 fn staleness_by_a_clock_that_was_ahead_ends_with_a_fresh_result() {
     let mut ahead = Judge::new(&Board::default(), 0, island_of(SegmentId(2)));
     ahead.look(1_000, None);
@@ -559,8 +577,14 @@ fn a_dismissed_key_is_raised_again_only_by_its_own_readings() {
         judge.look(index, Some(from_history(index)));
         assert_eq!(keys_on(&judge.0.board), [false, true, true]);
     }
-    judge.look(month + 2, Some(finding(month + 2, 1, [Load::Over; 3])));
-    assert_eq!(keys_on(&judge.0.board), [true; 3]);
+    // Once it has been back, it is a key like any other.
+    for load in [Load::Over, Load::Fine, Load::Short] {
+        let mut judge = judge.clone();
+        judge.look(month + 2, Some(finding(month + 2, 1, [load; 3])));
+        assert_eq!(keys_on(&judge.0.board)[0], load == Load::Over);
+        judge.look(month + 3, Some(from_history(month + 3)));
+        assert_eq!(keys_on(&judge.0.board), [true; 3]);
+    }
 }
 
 #[test]

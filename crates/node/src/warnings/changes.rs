@@ -26,7 +26,7 @@ impl Node {
         {
             return Err(Error::invalid(format!("a receiver's name is 1 to {NAME_BYTES_MAX} letters, digits, - and _")));
         }
-        let receiver = Receiver { url, authority: ca, labels };
+        let receiver = Receiver { url, authority: ca, labels, set_unix_ms: Some(self.best_unix_ms()) };
         receiver.check().map_err(Error::invalid)?;
         let set = |value: Option<&[u8]>| {
             let mut all = open_receivers(value);

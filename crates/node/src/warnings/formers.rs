@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use xorcast_catalog::{Leadership, RECEIVERS, SCHEDULER, Setting};
 use xorcast_model::cbor;
 use xorcast_warn::{Former, Held, Plan, Receiver, Receivers, Scope, TOPICS_PER_VISIT};
@@ -75,6 +75,7 @@ impl Closer<'_> {
     async fn close(&self, former: &Former, present: &Receivers) {
         let Self { node, lead, watch, .. } = *self;
         let (mut courier, mut has_told) = (Courier::new(node, &former.receiver), false);
+        let mut whole_from = Instant::now();
         // Nothing ends there before those that take its place have it.
         let may_begin = |(name, it): (&String, &Receiver)| {
             let is_heir = *name == former.name || former.receiver.is_routed_as(it);
@@ -84,14 +85,17 @@ impl Closer<'_> {
         while node.best_unix_ms() < former.since_unix_ms + PATIENCE_MS {
             // The receivers' loops have heard of a change by then.
             sleep(2 * LOOK_INTERVAL).await;
-            // An island goes on sending to it until it is back.
-            let is_whole = Basis::Log(lead).place(node).away.is_empty();
+            // An island goes on sending to it until it is back, and then has yet to hand in its warnings.
+            if !Basis::Log(lead).place(node).away.is_empty() {
+                whole_from = Instant::now() + CHECK_INTERVAL;
+            }
+            let is_whole = Instant::now() >= whole_from;
             if !present.iter().all(may_begin) || (has_told && !is_whole) {
                 continue;
             }
             let alike = present.iter().filter(|it| former.receiver.is_routed_as(it.1));
             let in_use = Vec::from_iter(alike.filter_map(|it| watch.lives.lock().get(it.0).cloned()));
-            match self.bid_farewell(&courier, &in_use).await {
+            match self.bid_farewell(&courier, &in_use, is_whole).await {
                 Ok(true) if is_whole => break,
                 Ok(is_done) => has_told = is_done,
                 Err(_) => _ = tokio::join!(sleep(CHECK_INTERVAL), courier.replace()),
@@ -106,9 +110,10 @@ impl Closer<'_> {
     }
 
     /// Gives true if there was nothing left to tell. An Alertmanager whose life is `in_use` has only changed its address.
-    async fn bid_farewell(&self, courier: &Courier<'_>, in_use: &[String]) -> Result<bool, String> {
-        let view = self.watch.view.borrow().clone();
-        let firing = Vec::from_iter(view.iter().flat_map(|it| it.board.warnings()).map(|it| it.0.clone()));
+    async fn bid_farewell(&self, courier: &Courier<'_>, in_use: &[String], is_whole: bool) -> Result<bool, String> {
+        let Some(view) = self.watch.view.borrow().clone() else { return Ok(false) };
+        let board = &view.board;
+        let firing = Vec::from_iter(board.warnings().map(|it| it.0.clone()));
         let mut scopes =
             Vec::from_iter(firing.chunks(TOPICS_PER_VISIT).map(|it| Scope::Topics(it.iter().cloned().collect())));
         scopes.push(Scope::All);
@@ -116,8 +121,11 @@ impl Closer<'_> {
         for scope in scopes {
             let advise = move |held: Held| async move {
                 self.lead.confirm().await.ok().filter(|_| settings(self.lead) == self.settings)?;
-                let notices =
-                    if in_use.iter().any(|it| Some(it) == held.life.as_ref()) { Vec::new() } else { held.farewell() };
+                let notices = if in_use.iter().any(|it| Some(it) == held.life.as_ref()) {
+                    Vec::new()
+                } else {
+                    held.farewell(board, !is_whole)
+                };
                 is_done.fetch_and(notices.is_empty(), Ordering::Relaxed);
                 Some(notices)
             };

@@ -30,8 +30,7 @@ pub(super) async fn run(node: &Node, basis: Basis<'_>, watch: &Watch) {
         };
         *watch.receivers.lock() = receivers.iter().map(unvisited).collect();
         watch.lives.lock().clear();
-        let edition = setting.as_ref().map_or(0, |it| it.version);
-        let visits = receivers.iter().map(|(name, it)| keep_visiting(node, basis, watch, name, edition, it));
+        let visits = receivers.iter().map(|(name, it)| keep_visiting(node, basis, watch, name, it));
         let visits = join_all(Vec::from_iter(visits));
         let change = async {
             while basis.setting(node, RECEIVERS) == setting {
@@ -45,8 +44,8 @@ pub(super) async fn run(node: &Node, basis: Basis<'_>, watch: &Watch) {
     }
 }
 
-async fn keep_visiting(node: &Node, basis: Basis<'_>, watch: &Watch, name: &str, edition: u64, receiver: &Receiver) {
-    let sender = Arc::new(Mutex::new(Sender::new(format!("{name} {edition}"))));
+async fn keep_visiting(node: &Node, basis: Basis<'_>, watch: &Watch, name: &str, receiver: &Receiver) {
+    let sender = Arc::new(Mutex::new(Sender::new(receiver.identity())));
     let (mut courier, mut news, mut check_at) = (Courier::new(node, receiver), watch.view.subscribe(), Instant::now());
     let speaker = (!watch.is_leaders).then(|| node.link.id());
     let tell = |change: &dyn Fn(&mut api::Receiver)| watch.receivers.lock().get_mut(name).into_iter().for_each(change);

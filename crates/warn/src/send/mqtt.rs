@@ -174,7 +174,8 @@ fn read(payload: &[u8]) -> Option<Notice> {
 
 #[test]
 fn only_leaders_share_a_client_id() {
-    let receiver = Receiver { url: "mqtt://broker/site".into(), authority: None, labels: Default::default() };
+    let receiver =
+        Receiver { url: "mqtt://broker/site".into(), authority: None, labels: Default::default(), set_unix_ms: None };
     let id = |speaker| options(&receiver, &receiver.parsed().unwrap(), "site", speaker).client_id();
     let ids = [None, None, Some(NodeId(0)), Some(NodeId(1))].map(id);
     assert_eq!(std::collections::BTreeSet::from(ids).len(), 3);
