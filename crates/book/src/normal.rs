@@ -18,7 +18,7 @@ pub const PEAKS_MAX: usize = 8;
 /// So many results may wait for their examination and be read meanwhile.
 const UNEXAMINED_MAX: usize = 2 * BASELINE_WINDOWS;
 const EXAMINED_AT_ONCE_MAX: usize = 32;
-/// How far back in the feed the examination starts, and starts again when a peak has turned out to be wrong.
+/// How far back in the feed unexamined results are looked for. Before cluster version 4, examinations began there.
 const REEXAMINED_ENTRIES: usize = 700;
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
@@ -40,6 +40,9 @@ pub struct Normal {
     /// Jobs by the present query that had the boxes which the newest result lacks.
     #[n(5)]
     pub precedents: Option<Vec<String>>,
+    /// The key and the count by which the peaks were chosen.
+    #[n(6)]
+    pub columns: Option<Box<(String, String)>>,
 }
 
 /// A result that has a higher count than the others, for some key or in all.
@@ -183,9 +186,8 @@ impl State {
         let (precedents, further_precedent) = self.choose_precedents(name, self.precedents_of(name));
         outcome.precedents = Some(precedents).filter(|it| !it.is_empty());
         // What was wrong may have hidden lower counts. What is lost can be found again only in results that are kept.
-        let examined_to = outcome.examined_to.min(series.feed_entries.saturating_sub(REEXAMINED_ENTRIES));
-        let after_correction = Normal { examined_to, ..outcome.clone() };
-        let after_loss = match self.kept_from(name) <= outcome.from.unwrap_or(Window::EARLIEST) {
+        let after_correction = self.begun_anew(name, series, outcome.clone());
+        let after_loss = match self.keeps_all_for(name, &outcome) {
             true => Normal { examined_to: 0, highest: None, ..outcome.clone() },
             false => Normal { has_forgotten: true, highest: None, ..outcome.clone() },
         };
@@ -201,8 +203,8 @@ impl State {
 
     /// Without the peaks that have turned out to be wrong. They may have hidden lower ones, which must be found again.
     fn sound_normal(&self, name: &str, series: &Series) -> Normal {
-        let start = series.feed_entries.saturating_sub(REEXAMINED_ENTRIES);
-        let mut normal = series.normal.clone().unwrap_or(Normal { examined_to: start, ..Normal::default() });
+        let first = || self.begun_anew(name, series, Normal { examined_to: usize::MAX, ..Normal::default() });
+        let mut normal = series.normal.clone().unwrap_or_else(first);
         // One that was replaced stays until the examination has met its successor, which mostly has all its counts.
         let is_wrong = |peak: &mut Peak| {
             let job = self.jobs.at(peak.job);
@@ -213,10 +215,24 @@ impl State {
             };
             self.since_pin_at(peak.job).has_withdrawn_input || present.is_some_and(|it| it != peak.job && was_met(it))
         };
-        if normal.peaks.extract_if(.., is_wrong).count() > 0 {
-            normal.examined_to = normal.examined_to.min(start);
+        let had_wrong_peaks = normal.peaks.extract_if(.., is_wrong).count() > 0;
+        let Coverage { key, count, .. } = self.schedules[name].schedule.coverage.clone().unwrap_or_default();
+        let columns = self.rules().has(Rule::WholeExaminations).then(|| Box::new((key, count)));
+        let had_other_columns = normal.columns.is_some() && normal.columns != columns;
+        let normal = Normal { columns, ..normal };
+        if had_wrong_peaks || had_other_columns { self.begun_anew(name, series, normal) } else { normal }
+    }
+
+    fn begun_anew(&self, name: &str, series: &Series, normal: Normal) -> Normal {
+        if !self.rules().has(Rule::WholeExaminations) {
+            let start = series.feed_entries.saturating_sub(REEXAMINED_ENTRIES);
+            return Normal { examined_to: normal.examined_to.min(start), ..normal };
         }
-        normal
+        Normal { examined_to: 0, has_forgotten: normal.has_forgotten || !self.keeps_all_for(name, &normal), ..normal }
+    }
+
+    fn keeps_all_for(&self, name: &str, normal: &Normal) -> bool {
+        self.kept_from(name) <= normal.from.unwrap_or(Window::EARLIEST)
     }
 
     /// The jobs that these entries tell of, if they are results that may become peaks.

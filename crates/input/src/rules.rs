@@ -75,6 +75,8 @@ pub enum Rule {
 
     /// An all-clear rests on what the schedules' options state, and on nothing that is inferred from their SQL.
     StatedAllClears,
+    /// Highest counts are looked for in all results, and anew for other columns.
+    WholeExaminations,
     /// A warning keeps its identity and an owner through a cut, a recovery and a restore.
     KeptBoards,
     /// No entry takes time that grows with the state.
@@ -97,7 +99,9 @@ impl Rule {
             | ProvedStreams | RememberedInput | BackdatedLookups | ZonesOfResults | ThirdTableOptions | ShortPath
             | Warnings | FirstResults => Rules::V3,
             OrderedRequests => Rules::V4,
-            StatedAllClears | KeptBoards | BoundedEntries | OrderedRecovery | PinnedDoubts => Rules::V4,
+            StatedAllClears | WholeExaminations | KeptBoards | BoundedEntries | OrderedRecovery | PinnedDoubts => {
+                Rules::V4
+            }
         }
     }
 }

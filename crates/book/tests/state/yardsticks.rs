@@ -168,6 +168,36 @@ fn a_peak_outlasts_its_time_and_a_backlog_gives_no_share_of_0_until_it_is_examin
 }
 
 #[test]
+fn the_first_examination_begins_with_the_first_of_any_number_of_results() {
+    let mut state = after([load(nth(0))]);
+    for index in 0..710 {
+        apply(&mut state, vouched(nth(index), index as u64));
+        run(&mut state, "load", nth(index));
+    }
+    assert!(state.examination("load").unwrap().results[0].1.windows.contains(&nth(0)));
+}
+
+#[test]
+fn other_columns_begin_the_examination_anew_and_it_knows_what_has_expired() {
+    let counting = |count: &str| {
+        let coverage = Some(Coverage { key: "k".into(), count: count.into(), ..Coverage::default() });
+        load_with(|it| (it.coverage, it.keep_s) = (coverage, Some(1_800)))
+    };
+    let mut state = after([counting("n")]);
+    for index in 0..12 {
+        apply(&mut state, vouched(nth(index), index as u64));
+        run(&mut state, "load", nth(index));
+    }
+    examine(&mut state, nth(11));
+    let next = |state: &State| state.examination("load").map(|it| (it.results.len(), it.outcome.has_forgotten));
+    assert_eq!(next(&state), Some((1, false)));
+    apply(&mut state, [counting("m")]);
+    assert_eq!(next(&state), Some((12, false)));
+    apply(&mut state, [Command::ExpireResults { schedule: "load".into(), before: nth(10) }]);
+    assert!(next(&state).unwrap().1);
+}
+
+#[test]
 fn expired_outputs_stay_for_as_long_as_a_kept_result_is_judged_by_them() {
     let coverage = Some(Coverage { key: "k".into(), count: "n".into(), ..Coverage::default() });
     let mut state = after([load_with(|it| (it.coverage, it.keep_s) = (coverage, Some(1_800)))]);
