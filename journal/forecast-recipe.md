@@ -60,6 +60,7 @@ The SQL was run from 384 origins with four weeks of history, on ten series of Op
 |---|---|---|---|---|---|---|---|
 | Before | 8.49 | 17.82 | 28.75 | 33.70 | 31.16 | 1.34% | 61 to 2,059 |
 | Only glitches left out, and ranges widened by half | 8.49 | 17.82 | 28.75 | 33.70 | 31.16 | 1.34% | 21 to 149 |
-| **Outages left out too, and the narrow ranges** | 8.54 | 17.85 | 28.75 | 33.44 | 31.09 | 1.33% | 1 |
+| Outages left out too, and the narrow ranges | 8.54 | 17.85 | 28.75 | 33.44 | 31.09 | 1.33% | 1 |
+| **And what recurs at its time of day kept** | 8.55 | 17.85 | 28.71 | 33.44 | 31.09 | 1.33% | not run |
 
 The rise at 15 minutes is one standard error. The wrong guess was that ranges would be enough: the forecast then ran to their edge and stayed there. A long dip that is not near 0 still does that.

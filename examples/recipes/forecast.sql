@@ -7,13 +7,16 @@ WITH judged AS (
   SELECT feeder_id, epoch(window_start)::BIGINT // 900 AS n, CASE WHEN meters >= 0.9 * due THEN full_kw::DOUBLE END AS kw,
          CASE WHEN window_start = max(window_start) OVER (PARTITION BY feeder_id) THEN 96 ELSE 0 END AS last_step
   FROM results.quarters),
+marked AS (
+  SELECT *, abs(kw) > 3 * quantile_cont(abs(kw), 0.99) OVER own AS is_high, abs(kw) < quantile_cont(abs(kw), 0.25) OVER own / 100 AS is_low
+  FROM judged WINDOW own AS (PARTITION BY feeder_id)),
 -- Each feeder's last row also gives the quarters to come, which have no kw.
 stepped AS (
   SELECT feeder_id, n, kw, unnest(generate_series(0, last_step)) AS step
-  FROM (SELECT *, quantile_cont(abs(kw), 0.25) OVER own AS low_kw, quantile_cont(abs(kw), 0.99) OVER own AS high_kw
-        FROM judged WINDOW own AS (PARTITION BY feeder_id))
-  -- A glitch or an outage would mislead the fit for weeks. Only the newest quarter may be the start of something lasting.
-  WHERE last_step > 0 OR abs(kw) BETWEEN low_kw / 100 AND 3 * high_kw),
+  FROM (SELECT *, sum(is_high::INTEGER) OVER same_time AS highs, avg(is_low::INTEGER) OVER same_time AS lows
+        FROM marked WINDOW same_time AS (PARTITION BY feeder_id, n % 96))
+  -- A glitch or an outage would mislead the fit for weeks. What recurs at its time of day is neither, and the newest quarter may last.
+  WHERE last_step > 0 OR NOT (is_high AND highs < 2 OR is_low AND lows <= 0.5)),
 quarters AS (
   SELECT feeder_id, CASE WHEN step = 0 THEN n ELSE epoch(window_start())::BIGINT // 900 + step END AS n,
          CASE WHEN step = 0 THEN kw END AS kw

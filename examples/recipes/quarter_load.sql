@@ -2,25 +2,37 @@
 -- It reads meters_schema.sql. Schedule it as `quarters`, on windows of 15 minutes, with
 -- --key feeder_id --count meters --expected due --lookback 0 --handles-gaps meters. A feeder that the list lacks has 0 due, and is never cleared.
 WITH ranked AS (
-  SELECT feeder_id, meter_id, kw, row_number() OVER (
+  SELECT feeder_id, meter_id, ts, kw, row_number() OVER (
     PARTITION BY meter_id, ts ORDER BY rev DESC NULLS LAST, kw DESC NULLS LAST, feeder_id) AS pick
   FROM readings),
 -- Load counts on the feeder that its readings name, and a meter is due on the one that the list names.
 entries AS (
-  SELECT meter_id, feeder_id, avg(kw) AS kw, count(kw) AS readings, NULL AS readings_due, NULL AS peak_kw
+  SELECT meter_id, feeder_id, avg(kw) AS kw, count(kw) AS readings,
+         min(epoch(ts)) FILTER (WHERE kw IS NOT NULL) AS first_s, max(epoch(ts)) FILTER (WHERE kw IS NOT NULL) AS last_s,
+         NULL AS readings_due, NULL AS peak_kw
   FROM ranked WHERE pick = 1 GROUP BY 1, 2
   UNION ALL
-  SELECT meter_id, feeder_id, NULL, 0, readings_due, abs(peak_kw) FROM meters),
-heard AS (SELECT *, sum(readings) OVER (PARTITION BY meter_id) AS on_any_feeder FROM entries),
+  SELECT meter_id, feeder_id, NULL, 0, NULL, NULL, readings_due, abs(peak_kw) FROM meters),
+heard AS (
+  SELECT *, sum(readings) OVER own AS on_any_feeder,
+         (max(last_s) OVER own - min(first_s) OVER own) / epoch(INTERVAL '15 minutes') AS span
+  FROM entries WINDOW own AS (PARTITION BY meter_id)),
+-- A meter may drop half of its readings, but not one end of the window, as it does behind a late collector.
+judged AS (
+  SELECT *, on_any_feeder > 0 AND (on_any_feeder >= readings_due OR 2 * on_any_feeder >= readings_due
+                                   AND (1 - span) * readings_due <= greatest(2.5, 0.1 * readings_due)) AS is_whole
+  FROM heard),
 feeders AS (
   SELECT feeder_id, sum(kw) AS kw, sum(readings) AS readings,
-         count(*) FILTER (WHERE on_any_feeder > 0 AND 2 * on_any_feeder >= readings_due) AS meters,
+         count(*) FILTER (WHERE is_whole) AS meters,
          count(peak_kw) AS due,
-         coalesce(sum(peak_kw) FILTER (WHERE on_any_feeder = 0 OR 2 * on_any_feeder < readings_due), 0) AS silent_kw,
+         coalesce(sum(peak_kw) FILTER (WHERE NOT is_whole), 0) AS silent_kw,
          avg(kw) * count(*) FILTER (WHERE peak_kw IS NOT NULL AND on_any_feeder = 0) AS unheard_kw
-  FROM heard GROUP BY 1)
--- A meter with under half of its readings is silent. In full_kw, each that has none draws the others' mean, within silent_kw.
-SELECT feeder_id, round(kw, 3) AS kw, readings, meters, due,
+  FROM judged GROUP BY 1)
+-- Any other is silent. In full_kw, each that has none draws the others' mean, within silent_kw.
+-- A count of 0 would say that the feeder has no readings. So where only silent or unlisted meters gave any, they count as one more.
+SELECT feeder_id, round(kw, 3) AS kw, readings, greatest(meters, least(readings, 1)) AS meters,
+       CASE WHEN meters = 0 AND readings > 0 AND due > 0 THEN due + 1 ELSE due END AS due,
        round(kw + greatest(-silent_kw, least(silent_kw, unheard_kw)), 3) AS full_kw, round(silent_kw, 3) AS silent_kw
 FROM feeders
 ORDER BY 1

@@ -319,7 +319,7 @@ fn quarter_load(meters: &str, rows: &[&str]) -> Vec<String> {
 
 #[test]
 fn a_quarters_load_is_the_sum_of_its_meters_means_and_a_dropped_reading_lowers_no_count() {
-    let rows = ["10:15:00,M1,F1,0,9", "10:15:00,M1,F1,1,1", "10:15:01,M1,F1,0,2", "10:15:00,M2,F1,0,4"];
+    let rows = ["10:15:00,M1,F1,0,9", "10:15:00,M1,F1,1,1", "10:20:00,M1,F1,0,2", "10:15:00,M2,F1,0,4"];
     assert_eq!(quarter_load("M1,F1,3,9\nM2,F1,1,9\n", &rows), ["F1,5.5,3,2,2,5.5,0.0"]);
 }
 
@@ -338,11 +338,24 @@ fn silent_meters_are_counted_by_the_list_whatever_the_others_send() {
     let expected = [
         "F1,1.0,3,1,2,2.0,50.0",
         "F2,80.0,1,1,2,82.0,2.0",
-        "F3,6.0,1,0,1,6.0,7.0",
+        "F3,6.0,1,1,2,6.0,7.0",
         "F4,,0,0,1,,5.0",
-        "F5,3.0,1,0,0,3.0,0.0",
+        "F5,3.0,1,1,0,3.0,0.0",
     ];
     assert_eq!(quarter_load(meters, &[&fast[..], &others].concat()), expected);
+}
+
+#[test]
+fn known_issue_a_switched_meter_that_falls_silent_is_not_missed_on_its_new_feeder() {
+    let (meters, own) = ("own,F1,1,60\nswitched,F2,1,99\n", "10:15:00,own,F1,0,40");
+    assert_eq!(quarter_load(meters, &[own, "10:15:00,switched,F1,0,80"])[0], "F1,120.0,2,1,1,120.0,0.0");
+    assert_eq!(quarter_load(meters, &[own])[0], "F1,40.0,1,1,1,40.0,0.0");
+}
+
+#[test]
+fn a_meter_that_stops_half_way_through_a_quarter_is_silent() {
+    let rows = ["10:15:00,late,F1,0,40", "10:18:45,late,F1,0,40", "10:15:00,lossy,F1,0,5", "10:22:30,lossy,F1,0,5"];
+    assert_eq!(quarter_load("late,F1,4,180\nlossy,F1,4,9\n", &rows), ["F1,45.0,4,1,2,45.0,180.0"]);
 }
 
 const QUARTERS: &str = "CREATE TABLE \"results.quarters\" \
@@ -441,6 +454,19 @@ fn a_glitch_or_an_outage_does_not_carry_the_forecast_away() {
     }
     // A dip is no outlier, and misleads the fit. The loads were from 20 to 225.
     assert!(ahead(&output, "dip").iter().all(|it| (-1.0..246.0).contains(&it.0.unwrap())));
+}
+
+#[test]
+fn a_peak_or_a_shutdown_that_recurs_at_its_time_of_day_is_forecast() {
+    let with = |feeder, odd: &dyn Fn(i64) -> Option<f64>| {
+        let usual = |n| 30.0 + load_kw(false, n) - mean_kw(false, n);
+        Vec::from_iter((-8 * 96..=0).map(|n| quarter_row(feeder, n, odd(n).unwrap_or(usual(n)), 100)))
+    };
+    let peak = with("peak", &|n| (n.rem_euclid(96) == 80 && n > -6 * 96).then_some(300.0));
+    let night = with("night", &|n| (60..76).contains(&n.rem_euclid(96)).then_some(0.0));
+    let output = forecast(&[peak, night].concat());
+    assert!(ahead(&output, "peak")[79].0.unwrap() > 200.0);
+    assert!(ahead(&output, "night")[59..75].iter().all(|it| it.0.unwrap() < 10.0 && it.1.is_some()));
 }
 
 #[test]
