@@ -42,7 +42,7 @@ pub struct Read {
     pub input: Input,
     /// Of a table with windows: it is not known to be whole in the result's own time, and in the rest of its reach.
     pub is_short: [bool; 2],
-    /// Of forecasts: the grid has rows that the result could not read.
+    /// The grid has forecasts that the result could not read, or a box is delivering readings that it looks back on.
     pub is_out_of_reach: bool,
     /// Of results: each window that should have one.
     pub links: Vec<Link>,
@@ -79,6 +79,8 @@ pub struct Judgement {
     pub heard: Option<BTreeSet<String>>,
     /// Why it says nothing of its window. It then does not keep its alert from going stale.
     pub blind: Option<String>,
+    /// Its newest results lack readings, with which a key may have gone.
+    pub may_lack_keys: bool,
 }
 
 impl Read {
@@ -96,8 +98,7 @@ impl Record {
             let is_handled = own.is_some_and(|it| self.is_handled(it, table));
             let has_shares = matches!(&read.input, Input::Results(source) if statements.is_counted(source));
             let is_examined = move |link: &&Link| match link.kind {
-                LinkKind::Own => true,
-                LinkKind::OutOfReach => is_counted,
+                LinkKind::Own | LinkKind::OutOfReach => true,
                 LinkKind::Growing => is_counted && has_shares,
                 LinkKind::Other => is_counted && has_shares && !is_handled,
             };
@@ -115,7 +116,7 @@ impl Record {
         let is_sole = self.reads.values().filter(|it| it.input != Input::Lookup).count() == 1;
         let of_table = |(table, read): (&String, &Read)| match read {
             Read { is_out_of_reach: true, .. } => Some(format!("could not read the present rows of {table}")),
-            _ if self.is_handled(own, table) => None,
+            _ if self.is_handled(own, table) || !statements.is_counted(&self.schedule) => None,
             // That an earlier result has the key shows that its lookup tables had.
             Read { input: Input::Lookup, .. } if !is_newest => None,
             Read { input, .. } if statements.needs_word(own, input) => {
@@ -129,7 +130,7 @@ impl Record {
             (_, None) => Some(format!("had no rows of {table} for {window}")),
             _ => None,
         };
-        let of_tables = self.reads.iter().filter(|_| statements.is_counted(&self.schedule)).find_map(of_table);
+        let of_tables = self.reads.iter().find_map(of_table);
         self.flaw.clone().or(of_tables).or_else(|| self.examined(statements).find_map(of_link))
     }
 
@@ -255,5 +256,7 @@ pub fn judge(terms: &Terms, statements: &Statements, chain: &Chain, ledger: &Led
         strike(&|_, place, is_cut_off| test.doubt(place, terms.missing_max, is_cut_off).map(Arc::from));
     }
     strike(&|key, _, _| (!finding.safe.contains(key)).then(|| "the alert's condition is NULL for it".into()));
-    Judgement { clear: open.into_iter().map(|it| it.0.clone()).collect(), doubts, holds_all, heard, blind }
+    let may_lack_keys = newest().any(|it| it.record.reads.values().any(|read| read.is_short[0]));
+    let clear = open.into_iter().map(|it| it.0.clone()).collect();
+    Judgement { clear, doubts, holds_all, heard, blind, may_lack_keys }
 }

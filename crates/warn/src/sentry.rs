@@ -1,10 +1,11 @@
 //! An alert's newest finding, and whether that is stale.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use xorcast_model::Window;
+use xorcast_model::{SegmentId, Window};
 
+use crate::finding::KEYS_MAX;
 use crate::{Figures, Finding, Judgement, Sight, Version};
 
 /// What an operator has said of an alert.
@@ -28,6 +29,8 @@ pub struct Sentry {
     pub is_excused: bool,
     /// Why its box cannot tell which window has closed last. The alert then counts as stale.
     pub clock_doubt: Option<String>,
+    /// See [`crate::Chain::unread_when_fired`]. It is kept here while other schedules change.
+    pub unread_when_fired: BTreeMap<String, Arc<BTreeSet<SegmentId>>>,
     newest: Option<Arc<Finding>>,
     /// The newest that is not pending. Its unknown keys stand until the next is judged.
     judged: Option<Arc<Finding>>,
@@ -49,8 +52,8 @@ pub(crate) enum Verdict<'a> {
 impl Sentry {
     /// Results are owed after `presumed`.
     pub fn new(terms: Terms, presumed: Window) -> Self {
-        let (newest, judged) = (None, None);
-        Self { terms, is_excused: false, clock_doubt: None, newest, judged, sighted: None, presumed, failure: None }
+        let (newest, judged, sighted, failure, clock_doubt, unread_when_fired) = Default::default();
+        Self { terms, is_excused: false, clock_doubt, unread_when_fired, newest, judged, sighted, presumed, failure }
     }
 
     /// One that is older than the last changes nothing.
@@ -58,15 +61,18 @@ impl Sentry {
         if Some(finding.version) < self.version() {
             return;
         }
-        if let Sight::Judged(Judgement { doubts, blind, .. }) = &mut finding.sight {
+        if let Sight::Judged(Judgement { clear, doubts, blind, may_lack_keys, .. }) = &mut finding.sight {
             self.failure.clone_from(blind);
             self.sighted = self.sighted.max(blind.is_none().then_some(finding.version));
-            // A result without rows must not make the list of unknown keys look empty.
-            if let Some((reason, last)) = blind.as_deref().map(Arc::<str>::from).zip(self.judged.as_ref())
-                && doubts.is_empty()
-            {
+            // A key that has lost its row with its readings must not pass for clear.
+            if let Some(last) = self.judged.as_ref().filter(|_| blind.is_some() || *may_lack_keys) {
+                let reason = Arc::<str>::from(blind.as_deref().unwrap_or("it has no row while readings are missing"));
                 let earlier = last.judgement().into_iter().flat_map(|it| it.clear.iter().chain(it.doubts.keys()));
-                doubts.extend(earlier.chain(last.firing.keys()).map(|key| (key.clone(), reason.clone())));
+                let gone = earlier.chain(last.firing.keys()).filter(|&key| {
+                    !clear.contains(key) && !doubts.contains_key(key) && !finding.firing.contains_key(key)
+                });
+                let gone = Vec::from_iter(gone.take(KEYS_MAX.saturating_sub(doubts.len())));
+                doubts.extend(gone.into_iter().map(|key| (key.clone(), reason.clone())));
             }
         }
         self.newest = Some(Arc::new(finding));
@@ -153,5 +159,26 @@ impl Sentry {
 
     fn is_stale(&self, window: Window, now_unix_ms: i64) -> bool {
         now_unix_ms.saturating_sub(window.close_unix_ms(self.terms.window_s)) > self.terms.stale_after_ms
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_without_a_row_is_unknown_until_a_result_lacks_no_readings() {
+        let (key, when) = ("k".into(), Some("over".into()));
+        let terms = Terms { key, when, missing_max: 0.0, window_s: 1, stale_after_ms: 9_000, defined_unix_ms: 0 };
+        let mut sentry = Sentry::new(terms.clone(), Window::EARLIEST);
+        let results = [(1, "ab", false), (2, "a", true), (3, "a", true), (4, "a", false)];
+        let unknown = results.map(|(start_unix_s, keys, may_lack_keys)| {
+            let finding = Finding::read(Version::before(0, Window { start_unix_s }), b"k,over\n", &terms).unwrap();
+            let clear = keys.chars().map(String::from).collect();
+            let sight = Sight::Judged(Judgement { clear, may_lack_keys, ..Judgement::default() });
+            sentry.see(Finding { sight, ..finding });
+            String::from_iter(sentry.unknown_keys(0).map(|it| &it.0[..]))
+        });
+        assert_eq!(unknown, ["", "b", "b", ""]);
     }
 }

@@ -43,11 +43,15 @@ pub struct Omission {
     pub advice: String,
     /// Or else it holds only the keys that are short in a lookback.
     pub holds_all: bool,
+    /// It cannot be stated before an upgrade is finalized.
+    pub must_wait: bool,
 }
 
 #[derive(Clone, Debug)]
 pub struct Statements {
     pub alert: String,
+    /// The log cannot record an author's word yet.
+    pub is_half_way: bool,
     by_schedule: BTreeMap<String, Statement>,
     /// Those whose rows rest on a stated count by the alert's key: their own, or one below them.
     counted: BTreeSet<String>,
@@ -79,7 +83,7 @@ impl Statements {
             };
             let more = BTreeSet::from_iter(by_schedule.iter().filter(|it| is_counted(it.1)).map(|it| it.0.clone()));
             if std::mem::replace(&mut counted, more).len() == counted.len() {
-                return Self { alert, by_schedule, counted };
+                return Self { alert, is_half_way: false, by_schedule, counted };
             }
         }
     }
@@ -104,7 +108,9 @@ impl Statements {
     pub fn omissions(&self, Terms { key, when, .. }: &Terms) -> Vec<Omission> {
         let omission = |holds_all, name: &str, what: String, options: String| {
             let command = format!("`xorcast schedule set --name {name} --sql FILE {options}`");
-            Omission { advice: format!("schedule {name:?} {what} {command}"), holds_all }
+            let must_wait = self.is_half_way && options.starts_with("--handles-gaps");
+            let first = if must_wait { "`xorcast cluster upgrade --finalize` and then " } else { "" };
+            Omission { advice: format!("schedule {name:?} {what} {first}{command}"), holds_all, must_wait }
         };
         let mut found = Vec::from_iter(when.is_none().then(|| {
             let what = format!(
@@ -170,5 +176,21 @@ impl Statements {
             .or_else(|| find(|it| it.counting == Counting::ByAnotherKey).and(Some(&self.alert)))
             .or_else(|| find(|it| it.inputs.values().any(|it| *it == Input::Readings)))
             .unwrap_or(&self.alert)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn before_an_upgrade_is_finalized_the_advice_says_so() {
+        let inputs = [("r".into(), Input::Readings), ("ratings".into(), Input::Lookup)].into();
+        let own = Statement { counting: Counting::Stated, inputs, ..Statement::default() };
+        let statements = Statements { is_half_way: true, ..Statements::new("a".into(), [("a".into(), own)].into()) };
+        let terms =
+            Terms { key: "k".into(), when: None, missing_max: 0.0, window_s: 1, stale_after_ms: 0, defined_unix_ms: 0 };
+        let told = statements.omissions(&terms).into_iter().map(|it| (it.must_wait, it.advice.contains("--finalize")));
+        assert_eq!(Vec::from_iter(told), [(false, false), (true, true)]);
     }
 }

@@ -84,7 +84,10 @@ impl Dice {
         match input {
             Input::Lookup => {}
             Input::Forecasts => read.is_out_of_reach = self.fault(1.0),
-            Input::Readings => read.is_short = [self.fault(6.0), looks_back && self.fault(3.0)],
+            Input::Readings => {
+                read.is_short = [self.fault(6.0), looks_back && self.fault(3.0)];
+                read.is_out_of_reach = read.is_short[1] && self.fault(3.0);
+            }
             Input::Results(source) => {
                 for at in (window - 2 * i64::from(looks_back)).max(0)..=window {
                     let kind = match at {
@@ -215,14 +218,14 @@ impl History {
                     |is_newest| link.result.as_ref().is_some_and(|it| self.passes(it, key, is_newest, is_cut_off));
                 match link.kind {
                     LinkKind::Own => passes(is_newest),
-                    _ if !is_checked => true,
                     LinkKind::OutOfReach => false,
+                    _ if !is_checked => true,
                     _ if !self.rests_on_a_count(&read.input) => true,
                     LinkKind::Growing => passes(false),
                     LinkKind::Other => has_word || passes(false),
                 }
             };
-            (!is_checked || (!read.is_out_of_reach && (has_word || is_known))) && read.links.iter().all(link_passes)
+            !read.is_out_of_reach && (!is_checked || has_word || is_known) && read.links.iter().all(link_passes)
         })
     }
 

@@ -55,6 +55,26 @@ impl<'a> Backlog<'a> {
         growing_windows(windows.map(past), &away, self.window_s, terms.stale_after_ms)
     }
 
+    /// Whether a job of the schedule itself looks back on readings that a box may be delivering.
+    pub fn is_delivering(&self, reader: &Job, table: &str, terms: &Terms) -> bool {
+        let lacking_in = |job: &Job, window: Window| {
+            let span = window..window_after(window, self.window_s.into());
+            let own = job.pin.gaps.shortfalls.iter().filter(|it| it.table == table && span.contains(&it.window));
+            BTreeSet::from_iter(own.flat_map(|it| &it.sources).filter_map(|it| it.1.via))
+        };
+        let first = reader.pin.gaps.shortfalls.iter().filter(|it| it.table == table).map(|it| it.window).min();
+        let (Some(first), Some((_, own))) = (first, reader.slot()) else { return false };
+        let past = |window| {
+            let then = self.state.revisions(self.name, window).filter(|it| it.output().is_some()).last();
+            let lacked = then.map_or_else(|| self.grid.nodes().collect(), |it| lacking_in(&it, window));
+            Past { window, lacked, unread: lacking_in(reader, window), owing: self.owing(window) }
+        };
+        let step_s = i64::from(self.window_s);
+        let windows = (1..).map(|back| window_after(own, -back * step_s));
+        let windows = windows.take_while(|&it| window_after(it, step_s) > first);
+        !growing_windows(windows.map(past), &self.owing(own), self.window_s, terms.stale_after_ms).is_empty()
+    }
+
     /// Where the log was when the window first ran.
     fn began(&self, window: Window) -> Option<u64> {
         self.state.revisions(self.name, window).last().map(|it| it.pin.position)

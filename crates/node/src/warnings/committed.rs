@@ -31,6 +31,7 @@ pub(super) fn newest(state: &State, name: &str) -> Option<(Window, u32)> {
 pub(super) async fn follow(node: &Node, mut lead: Leadership, post: Post<'_>) {
     let (name, Some(terms), mut judged) = (&post.of.name, terms_of(&post.of.schedule), None) else { return };
     let mut inquiry = Inquiry::new(node, post.of, post.all, &terms, Some(lead.clone()));
+    post.tell(|it| inquiry.unread_when_fired.clone_from(&it.unread_when_fired));
     loop {
         let newest = lead.state(|state| newest(state, name));
         let Some((window, _)) = newest.filter(|_| newest != judged) else {
@@ -72,18 +73,21 @@ async fn judge(inquiry: &mut Inquiry<'_>, lead: &Leadership, post: &Post<'_>, wi
         Some(made) => finding.helped_by(live::read(inquiry, made).await?),
         None => inquiry.judge(ground, finding).await?,
     };
-    post.tell(|it| it.see(finding));
+    post.tell(|it| {
+        it.see(finding);
+        it.unread_when_fired.clone_from(&inquiry.unread_when_fired);
+    });
     Ok(())
 }
 
-/// Whether it, or a result of its own time behind it, reads results and had to leave files out.
+/// Whether it, or a result of its own time behind it, reads results or forecasts and had to leave files out.
 fn leaves_out_forecasts(state: &State, job: &Job) -> bool {
     let (mut ahead, mut seen) = (vec![job.clone()], BTreeSet::new());
     while let Some(job) = ahead.pop() {
+        if job.pin.gaps.leaves_out_files() && (job.pin.forecasts.is_some() || !job.pin.results.is_empty()) {
+            return true;
+        }
         for (table, pinned) in &job.pin.results {
-            if job.pin.gaps.leaves_out_files() {
-                return true;
-            }
             let name = schedule_behind(table).unwrap_or_default();
             let own = pinned.read.iter().filter(|it| job.windows.last() <= Some(&it.0));
             let new = own.filter(|&&it| seen.insert((name.to_owned(), it)));

@@ -32,7 +32,7 @@ pub(super) struct Inquiry<'a> {
     files: Arc<Mutex<Files>>,
     full_pages: PageSegments,
     /// See [`xorcast_warn::Chain::unread_when_fired`]. It has only keys that have fired during a cut.
-    unread_when_fired: BTreeMap<String, Arc<BTreeSet<SegmentId>>>,
+    pub unread_when_fired: BTreeMap<String, Arc<BTreeSet<SegmentId>>>,
     /// The last window that was judged, and those of these keys that it has cleared.
     cleared: Option<(Window, Vec<String>)>,
 }
@@ -120,7 +120,8 @@ impl<'a> Inquiry<'a> {
 
     fn statements(&self) -> Statements {
         let briefing = self.node.live.briefing();
-        statements_of(self.of, self.all, |table| match &self.lead {
+        let is_half_way = self.lead.is_some() && self.node.is_half_way();
+        statements_of(self.of, self.all, is_half_way, |table| match &self.lead {
             Some(lead) => lead.state(|it| it.input().table(table).is_some_and(|it| it.is_lookup)),
             None => briefing.tables.get(table).is_some_and(|it| it.is_lookup),
         })

@@ -59,7 +59,14 @@ impl Clerk<'_> {
         for table in pin.reads.keys() {
             let read = match pin.forecasts {
                 Some(_) => Read { is_out_of_reach: leaves_out(&job, table), ..Read::of(Input::Forecasts) },
-                None => Read { is_short: self.is_short(&job, table, &own), ..Read::of(Input::Readings) },
+                None => {
+                    let is_short = self.is_short(&job, table, &own);
+                    let is_out_of_reach = is_newest
+                        && is_short[1]
+                        && statement.is_some_and(|it| it.handles(table))
+                        && Backlog::of(self.state, self.grid, name).is_delivering(&job, table, self.terms);
+                    Read { is_short, is_out_of_reach, ..Read::of(Input::Readings) }
+                }
             };
             reads.insert(table.clone(), read);
         }

@@ -24,6 +24,7 @@ pub(super) fn chain<'a>(of: &'a RankedSchedule, all: &'a [RankedSchedule]) -> Ve
 pub(super) fn statements_of(
     alert: &RankedSchedule,
     all: &[RankedSchedule],
+    is_half_way: bool,
     is_lookup: impl Fn(&String) -> bool,
 ) -> Statements {
     let key = alert.schedule.alert.as_ref().map(|it| &it.key);
@@ -44,10 +45,16 @@ pub(super) fn statements_of(
         let reads_other_windows = reach.lookback_s > 0 || reach.ahead_s() > 0;
         (name.clone(), Statement { counting, inputs, reads_other_windows, handled: reach.handled_gaps.clone() })
     };
-    Statements::new(alert.name.clone(), chain(alert, all).into_iter().map(statement).collect())
+    let mut statements = Statements::new(alert.name.clone(), chain(alert, all).into_iter().map(statement).collect());
+    statements.is_half_way = is_half_way;
+    statements
 }
 
 impl Node {
+    pub(super) fn is_half_way(&self) -> bool {
+        !self.catalog.rules().has(Rule::StatedAllClears)
+    }
+
     /// An author's word is kept like any option, but only with the SQL for which it was given.
     pub(crate) fn handled_gaps(
         &self,
@@ -58,7 +65,7 @@ impl Node {
         let Some(asked) = asked else {
             return Ok(earlier.filter(|it| it.schedule.sql == sql).and_then(|it| it.reach.handled_gaps.clone()));
         };
-        if !self.catalog.rules().has(Rule::StatedAllClears) {
+        if self.is_half_way() {
             return Err(Error::new(ErrorKind::NotNow, "--handles-gaps needs the upgrade to be finalized"));
         }
         let known = |name: String| match tables.contains(&name) {
@@ -73,11 +80,7 @@ impl Node {
     pub(crate) async fn check_chains(&self, set: &RankedSchedule, before: &[RankedSchedule]) -> Result<()> {
         let after = Vec::from_iter(before.iter().filter(|it| it.name != set.name).chain([set]).cloned());
         let (mut now, then) = (self.omissions(&after).await?, self.omissions(before).await?);
-        // Until then, the log could not record the answer.
-        let may_ask = self.catalog.rules().has(Rule::StatedAllClears);
-        now.retain(|(alert, it)| {
-            (may_ask || it.holds_all) && (*alert == set.name || then.iter().all(|it| it.0 != *alert))
-        });
+        now.retain(|(alert, it)| !it.must_wait && (*alert == set.name || then.iter().all(|it| it.0 != *alert)));
         let Some((alert, _)) = now.first() else { return Ok(()) };
         let advice = Vec::from_iter(now.iter().filter(|it| it.0 == *alert).map(|it| &it.1.advice[..])).join(". And ");
         Err(Error::invalid(format!("alert {alert:?} must be told when a warning may be cleared: {advice}")))
@@ -85,12 +88,11 @@ impl Node {
 
     /// Those that an earlier release has set.
     pub(crate) async fn unstated_alerts(&self, all: &[RankedSchedule]) -> Result<Vec<api::UnprovedSchedule>> {
-        let describe = |(schedule, Omission { advice, holds_all })| {
+        let describe = |(schedule, Omission { advice, holds_all, .. })| {
             let effect = if holds_all { "clears no warning" } else { "may hold a warning for long" };
             api::UnprovedSchedule { schedule, reason: format!("it {effect}, since {advice}") }
         };
-        let omissions = self.omissions(all).await?.into_iter().map(describe);
-        Ok(omissions.filter(|_| self.catalog.rules().has(Rule::StatedAllClears)).collect())
+        Ok(self.omissions(all).await?.into_iter().map(describe).collect())
     }
 
     /// Each with its alert.
@@ -101,7 +103,7 @@ impl Node {
         let tables = self.catalog.tables(self.deadline()).await?;
         let is_lookup = |name: &String| tables.iter().any(|it| it.name == *name && it.is_lookup);
         let of_alert = |of: &RankedSchedule| {
-            let omissions = statements_of(of, all, is_lookup).omissions(&terms_of(&of.schedule)?);
+            let omissions = statements_of(of, all, self.is_half_way(), is_lookup).omissions(&terms_of(&of.schedule)?);
             Some(Vec::from_iter(omissions.into_iter().map(|it| (of.name.clone(), it))))
         };
         Ok(all.iter().filter(|it| it.schedule.alert.is_some()).filter_map(of_alert).flatten().collect())
