@@ -30,6 +30,8 @@ These were weighed on paper, or against `crates/warn/tests/levels.rs`. None was 
 
 - A stale warning's version was to move on with the clock, so that it overtakes an earlier box's all-clear. Then a box whose clock is ahead would leave one that no result can end. So staleness from the future counts as the oldest word.
 - That let a deposed leader, whose time is old, end the grid's own stale warning in the model. The present leader took its absence for an island's all-clear. No island can know better there, so it now sends that one again.
+- With a version that moves on, one box that was cut off from its neighbours raised its stale warning anew in every window, and the grid ended it each time. An end by a committed result now stands.
+- I discounted the future only for staleness. A tester then had [an all-clear from a fast clock](bugs/fast-clocks-all-clear-mutes-the-grid.md) handed in.
 
 ## What is left
 

@@ -56,11 +56,12 @@ impl Board {
     pub fn reckoned(mut self, sentries: &BTreeMap<String, Sentry>, place: &Place, now_unix_ms: i64) -> Self {
         for (topic, Level { warning, cleared }) in &mut self.levels {
             let Some(sentry) = sentries.get(&topic.alert) else { continue };
-            let renew = |it: &mut Version| *it = place.reckon(*it, &topic.subject, sentry, now_unix_ms);
+            let renew =
+                |is_firing, it: &mut Version| *it = place.reckon(*it, &topic.subject, is_firing, sentry, now_unix_ms);
             for Warning { since, version, grounded, .. } in warning.iter_mut() {
-                [since, version].into_iter().chain(grounded).for_each(renew);
+                [since, version].into_iter().chain(grounded).for_each(|it| renew(true, it));
             }
-            cleared.iter_mut().for_each(renew);
+            cleared.iter_mut().for_each(|it| renew(false, it));
         }
         self
     }

@@ -147,7 +147,7 @@ impl Sender {
         let Held { life, notices: mut held, is_partial } = held;
         for it in &mut held {
             let Some(sentry) = view.sentries.get(&it.topic.alert) else { continue };
-            it.version = view.place.reckon(it.version, &it.topic.subject, sentry, view.unix_ms);
+            it.version = view.place.reckon(it.version, &it.topic.subject, it.is_firing, sentry, view.unix_ms);
         }
         let mut read = BTreeSet::from_iter(held.iter().map(|it| it.topic.clone()));
         match scope {

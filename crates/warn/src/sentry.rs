@@ -150,6 +150,9 @@ impl Sentry {
                 Verdict::Unknown("none of its readings are in reach".into())
             }
             Some(figures) => Verdict::Firing(version, figures),
+            None if self.clock_doubt.is_some() => {
+                Verdict::Unknown("the box that judges is not sure of the time".into())
+            }
             None if self.is_stale(version.window, now_unix_ms) => {
                 Verdict::Unknown(format!("the newest result, of {}, is stale", version.window))
             }

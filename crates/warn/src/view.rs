@@ -65,20 +65,32 @@ impl Place {
     }
 
     /// How a version that another box has given counts here. Both of these would else overrule every result to come:
-    /// a life of the alert that a restore or a forced recovery has lost, and staleness by a clock that was ahead.
-    pub(crate) fn reckon(&self, mut version: Version, subject: &Subject, sentry: &Sentry, now_unix_ms: i64) -> Version {
+    /// a life of the alert that a restore or a forced recovery has lost, and a word by a clock that was ahead.
+    pub(crate) fn reckon(
+        &self,
+        mut version: Version,
+        subject: &Subject,
+        is_firing: bool,
+        sentry: &Sentry,
+        now_unix_ms: i64,
+    ) -> Version {
         // The log would know any other later life.
         if self.island.is_none() || version.defined_unix_ms < self.log_heard_unix_ms - DEFINING_MS_MAX {
             version.defined_unix_ms = version.defined_unix_ms.min(sentry.terms.defined_unix_ms);
         }
-        if let Subject::Stale(_) = subject {
-            let known = sentry.overdue(now_unix_ms).max(sentry.version().map(|it| it.window));
-            let present_unix_s = known.map_or(0, |it| it.start_unix_s).max(now_unix_ms / 1000);
-            if version.window.start_unix_s > present_unix_s + SKEW_S_MAX {
-                version = Version::before(version.defined_unix_ms, Window { start_unix_s: 0 });
-            }
-        }
-        version
+        let newest = sentry.version().map(|it| it.window);
+        let known_unix_s = sentry.overdue(now_unix_ms).max(newest).map_or(0, |it| it.start_unix_s);
+        // A live result is of a window that has closed.
+        let length_s = if version.is_live() { sentry.terms.window_s.into() } else { 0 };
+        let is_ahead = version.window.start_unix_s > known_unix_s.max(now_unix_ms / 1000 + SKEW_S_MAX - length_s);
+        let instead = match subject {
+            // A committed result went by the log's clock, so it is this box that is behind.
+            Subject::Key(_) if !version.is_live() => None,
+            // An island's warning stands until the leader's newest result clears it.
+            Subject::Key(_) if is_firing => newest.filter(|_| self.island.is_none()),
+            _ => Some(Window { start_unix_s: 0 }),
+        };
+        instead.filter(|_| is_ahead).map_or(version, |it| Version::before(version.defined_unix_ms, it))
     }
 }
 

@@ -539,6 +539,33 @@ fn a_close_out_during_a_cut_leaves_what_only_an_island_has() {
 }
 
 #[test]
+fn no_word_on_a_key_by_a_clock_that_was_ahead_overrules_the_results_to_come() {
+    use Load::*;
+    let (mut broker, mut grid) =
+        (Receiver { is_broker: true, ..Receiver::default() }, judge_at(Place::default(), 1, [Over, Fine, Fine]));
+    broker.visit(&grid, &mut Sender::default());
+    let mut ahead = Judge::new(&grid.0.board, 1, island_of(SegmentId(2)));
+    ahead.look(1_000, Some(finding(1_000, 0, [Fine, Over, Over])));
+    broker.visit(&ahead, &mut Sender::default());
+    grid.look(2, Some(finding(2, 1, [Short; 3])));
+    grid.0.board.merge(ahead.0.board.reckoned(&grid.0.sentries, &grid.0.place, grid.0.unix_ms));
+    for (index, loads, firing) in [(3, [Short; 3], [true; 3]), (4, [Over, Fine, Short], [true, false, true])] {
+        grid.look(index, Some(finding(index, 1, loads)));
+        broker.visit(&grid, &mut Sender::default());
+        assert_eq!((keys_on(&grid.0.board), KEYS.map(|key| broker.firing(&topic(key)) == 1)), (firing, firing));
+    }
+}
+
+#[test]
+fn a_box_that_doubts_its_clock_clears_nothing() {
+    let grid = judge_at(Place::default(), 1, [Load::Over; 3]);
+    let mut island = Judge::new(&grid.0.board, 1, island_of(SegmentId(2)));
+    island.0.sentries.get_mut("x").unwrap().clock_doubt = Some("its clock is not confirmed".into());
+    island.look(1_000, Some(finding(1_000, 0, [Load::Fine; 3])));
+    assert_eq!(keys_on(&island.0.board), [true; 3]);
+}
+
+#[test]
 fn staleness_by_a_clock_that_was_ahead_ends_with_a_fresh_result() {
     let mut ahead = Judge::new(&Board::default(), 0, island_of(SegmentId(2)));
     ahead.look(1_000, None);

@@ -76,11 +76,12 @@ impl Closer<'_> {
         let Self { node, lead, watch, .. } = *self;
         let (mut courier, mut has_told) = (Courier::new(node, &former.receiver), false);
         let mut whole_from = Instant::now();
-        // Nothing ends there before those that take its place have it.
+        // Nothing ends there before its heir has it, nor before it is known whether another receiver leads there too.
         let may_begin = |(name, it): (&String, &Receiver)| {
-            let is_heir = *name == former.name || former.receiver.is_routed_as(it);
-            let has_all = watch.receivers.lock().get(name).is_some_and(|it| it.reached_unix_ms.is_some());
-            !former.receiver.is_twin_of(it) && (has_all || !is_heir)
+            let status = watch.receivers.lock().get(name).map(|it| (it.reached_unix_ms.is_some(), it.error.is_some()));
+            let (has_all, has_failed) = status.unwrap_or_default();
+            let is_known = has_failed || !former.receiver.is_routed_as(it);
+            !former.receiver.is_twin_of(it) && (has_all || (*name != former.name && is_known))
         };
         while node.best_unix_ms() < former.since_unix_ms + PATIENCE_MS {
             // The receivers' loops have heard of a change by then.
