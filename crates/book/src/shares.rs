@@ -225,8 +225,10 @@ pub(crate) fn doubtful_boxes(job: &Job) -> BTreeSet<NodeId> {
 fn short_boxes(job: &Job) -> BTreeSet<NodeId> {
     let gaps = &job.pin.gaps;
     let sources = gaps.shortfalls.iter().flat_map(|it| &it.sources);
+    // What else a box lacks may be among the shortfalls that were cut off.
+    let lists_all = !gaps.leaves_out_files() && !gaps.is_cut();
     let (delivering, short): (Vec<_>, Vec<_>) =
-        sources.partition(|(_, it)| it.unnamed_files > 0 && it.awaited_files == 0 && !gaps.leaves_out_files());
+        sources.partition(|(_, it)| it.unnamed_files > 0 && it.awaited_files == 0 && lists_all);
     let delivering: BTreeSet<_> = delivering.into_iter().filter_map(|(_, it)| it.via).collect();
     let short = short
         .into_iter()
@@ -274,5 +276,19 @@ mod tests {
     fn a_fall_since_a_change_is_no_share_while_the_count_was_higher_before_it() {
         let share = |count, other| Evidence::Vouched.share(count, Usual { alike: Some(25), other, moved: None });
         assert_eq!([share(24, Some(50)), share(24, Some(25)), share(0, Some(50))], [None, Some(0.04), Some(1.0)]);
+    }
+
+    #[test]
+    fn no_box_counts_as_delivering_once_the_shortfalls_are_cut() {
+        let short_among = |boxes: u16| {
+            let owing = |node| {
+                let shortfall = xorcast_input::Shortfall { via: Some(node), unnamed_files: 1, ..Default::default() };
+                (xorcast_input::Source::new(node, ""), shortfall)
+            };
+            let (mut job, shortfalls) = (roll_up(false).0, (0..boxes).map(NodeId).map(owing).collect());
+            job.pin.gaps.add("t", Window::EARLIEST, xorcast_input::Wholeness { shortfalls, ..Default::default() });
+            short_boxes(&job).len()
+        };
+        assert_eq!([999, 1_200].map(short_among), [0, 1_200]);
     }
 }
