@@ -4,7 +4,6 @@ mod offer;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::path::PathBuf;
 use std::pin::pin;
 
 use futures::channel::mpsc;
@@ -15,7 +14,7 @@ use xorcast_catalog::input::{Spills, Word};
 use xorcast_catalog::{Delivered, Delivery, File, Position, Refusal, Route, Source};
 use xorcast_model::engine::{EngineError, FileNotes, TableInfo, Timed};
 use xorcast_model::writes::too_many_bad_rows;
-use xorcast_model::{Blob, Digest, IntakeRules, Moment, Object, Window, cbor};
+use xorcast_model::{Blob, CheckedPath, Digest, IntakeRules, Moment, Object, Window, cbor};
 use xorcast_net::Urgency;
 
 use crate::history::{self, Lane};
@@ -152,7 +151,7 @@ pub struct TimedFile<'a> {
     pub route: Route,
     /// The window that its sender named, if it was pushed.
     pub pushed_for: Option<Window>,
-    pub path: PathBuf,
+    pub path: CheckedPath,
     /// For messages.
     pub name: String,
     pub now_unix_s: i64,

@@ -3,11 +3,9 @@
 //! Nearly every file is new, so a box first reads it as such. If that fails with [`Error::first_reading`], it starts over
 //! with [`Ingester::reading_as`].
 
-use std::path::PathBuf;
-
 use xorcast_catalog::{FirstReading, Position, Refusal, Rule, Source, input};
-use xorcast_model::Window;
 use xorcast_model::engine::{FileNotes, Gain, Rereading, TableInfo};
+use xorcast_model::{CheckedPath, Window};
 
 use crate::{Delivery, Digests, Error, Ingester, Result};
 
@@ -50,7 +48,7 @@ impl Ingester {
         first: FirstReading,
         table: &TableInfo,
         position: Position,
-        path: PathBuf,
+        path: CheckedPath,
         name: String,
     ) -> Result<Self> {
         let (engine, present) = (self.engine.clone(), table.definition.clone());

@@ -1,14 +1,13 @@
 //! What a file has that its table does not: other columns, or a last line that may be cut.
 
-use std::path::PathBuf;
-
 use xorcast_catalog::Rule;
+use xorcast_model::CheckedPath;
 use xorcast_model::engine::{FileNotes, TableInfo};
 
 use crate::{Error, Ingester, Result};
 
 impl Ingester {
-    pub async fn examine(&self, table: &TableInfo, path: PathBuf, name: String) -> Result<FileNotes> {
+    pub async fn examine(&self, table: &TableInfo, path: CheckedPath, name: String) -> Result<FileNotes> {
         let (engine, definition) = (self.engine.clone(), self.definition_for(table));
         let notes = self.cpu.brief(move || engine.examine_file(&definition, &path, &name)).await?;
         let is_new = self.first_reading().is_none() && self.catalog.rules().has(Rule::ThirdTableOptions);

@@ -1,8 +1,7 @@
 //! Parses a file into chunks, and stores them as objects while the parsing goes on.
 
-use std::io::ErrorKind::{IsADirectory, NotFound, PermissionDenied};
+use std::io::ErrorKind::{IsADirectory, NotFound, NotSeekable, PermissionDenied};
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -14,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use xorcast_catalog::Position;
 use xorcast_catalog::input::{Command, File, Spills};
 use xorcast_model::engine::{FileRead, TableInfo};
-use xorcast_model::{Blob, Digest, Object, SegmentId, Window};
+use xorcast_model::{Blob, CheckedPath, Digest, Object, SegmentId, Window};
 use xorcast_net::Urgency;
 use xorcast_vault::{Freshness, VaultError};
 
@@ -28,7 +27,7 @@ const PUT_RETRY_DELAY: Duration = Duration::from_millis(500);
 #[derive(Clone, Debug)]
 pub struct Delivery {
     pub name: String,
-    pub path: PathBuf,
+    pub path: CheckedPath,
     /// Stands for the digests of a file that is not on a disk.
     pub content: Option<Digest>,
 }
@@ -39,7 +38,7 @@ impl Delivery {
     pub fn watch(&self) -> impl Fn() -> Result<()> + use<> {
         let Self { name, path, .. } = self.clone();
         let status = move || {
-            let it = std::fs::metadata(&path).ok()?;
+            let it = std::fs::metadata(path.as_path()).ok()?;
             Some((it.dev(), it.ino(), it.len(), it.ctime(), it.ctime_nsec()))
         };
         let before = status();
@@ -92,9 +91,9 @@ impl Ingester {
         if let Some(content) = content {
             return Ok(Digests { sha256: content, blake3: content, unpacked: None, row_digest: None });
         }
-        let hash = self.cpu.heavy(move || Digests::of(std::fs::File::open(path)?));
+        let hash = self.cpu.heavy(move || Digests::of(path.open()?));
         hash.await.map_err(|error| match error.kind() {
-            NotFound | IsADirectory | PermissionDenied => Error::invalid(format!("{name}: {error}")),
+            NotFound | IsADirectory | NotSeekable | PermissionDenied => Error::invalid(format!("{name}: {error}")),
             _ => Error::unavailable(format!("{name}: {error}")),
         })
     }

@@ -17,7 +17,6 @@ mod stages;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -31,7 +30,7 @@ pub use self::conflicts::Conflicts;
 pub use self::result_tables::*;
 pub use self::stages::*;
 use crate::writes::{Cells, Refusals, Write, Written};
-use crate::{Blob, Digest, IntakeRules, Window};
+use crate::{Blob, CheckedPath, Digest, IntakeRules, Window};
 
 /// Raise this with any change to SQL's results, plans, tokens, placement designs, the XOR schedule or the choice of a
 /// batch's server. Boxes that differ in it take no part in each other's stages, because rows could be lost or doubled
@@ -338,17 +337,22 @@ pub trait Engine: Send + Sync {
     }
 
     /// For a file that was `first` read by one definition of a table, has been `stored` by another, and comes again.
-    fn plan_rereading(&self, [first, _stored, _present]: [&str; 3], _path: &Path, _name: &str) -> Result<Rereading> {
+    fn plan_rereading(
+        &self,
+        [first, _stored, _present]: [&str; 3],
+        _path: &CheckedPath,
+        _name: &str,
+    ) -> Result<Rereading> {
         Ok(Rereading { definition: first.to_owned(), gain: Gain::Columns })
     }
 
     /// What the sender of a file should know before it is read.
-    fn examine_file(&self, _definition: &str, _path: &Path, _name: &str) -> Result<FileNotes> {
+    fn examine_file(&self, _definition: &str, _path: &CheckedPath, _name: &str) -> Result<FileNotes> {
         Ok(FileNotes::default())
     }
 
     /// Whether it is CSV that is spelled as an output, and the table's options would give an output other values.
-    fn may_be_output(&self, _definition: &str, _path: &Path, _name: &str) -> bool {
+    fn may_be_output(&self, _definition: &str, _path: &CheckedPath, _name: &str) -> bool {
         false
     }
 
@@ -359,13 +363,13 @@ pub trait Engine: Send + Sync {
 
     /// Turns a file into chunks, each a fair sample of the keys near it, and returns the number of rows. After an
     /// error, the chunks already given must be thrown away. Errors call the file `name`.
-    fn read_file(&self, definition: &str, path: &Path, name: &str, chunks: Sink<'_>) -> Result<u64>;
+    fn read_file(&self, definition: &str, path: &CheckedPath, name: &str, chunks: Sink<'_>) -> Result<u64>;
 
     /// Like `read_file`, and names the window of each row's time at least once.
     fn read_noting_windows(
         &self,
         definition: &str,
-        path: &Path,
+        path: &CheckedPath,
         name: &str,
         chunks: Sink<'_>,
         _note: &mut dyn FnMut(Window),
@@ -378,7 +382,7 @@ pub trait Engine: Send + Sync {
     fn read_by_window(
         &self,
         _definition: &str,
-        _path: &Path,
+        _path: &CheckedPath,
         name: &str,
         _plausible: RangeInclusive<Window>,
         _wanted: RangeInclusive<Window>,
@@ -423,7 +427,7 @@ pub trait Engine: Send + Sync {
         &self,
         _definition: &str,
         _column: &str,
-        _files: &[(PathBuf, String)],
+        _files: &[(CheckedPath, String)],
         _chunks: &[Blob],
         _file: Sink<'_>,
     ) -> Result<u64> {

@@ -46,11 +46,6 @@ impl Scratch {
         self.with_budget(self.0.budget.clone())
     }
 
-    /// It is emptied when the box starts.
-    pub fn folder(&self) -> &std::path::Path {
-        &self.0.dir
-    }
-
     /// For a reader that needs a whole file.
     pub fn new_file(&self) -> io::Result<CheckedWriter> {
         CheckedWriter::new_in(&self.0.dir, self.0.reserve.clone())
@@ -68,6 +63,7 @@ impl Scratch {
         &self.0.budget
     }
 
+    /// It is emptied when the box starts.
     pub fn dir(&self) -> &std::path::Path {
         &self.0.dir
     }

@@ -1,14 +1,11 @@
 //! A transaction's rows become one load, which is known by its request if it comes again.
 
-use std::io::Write as _;
-
 use ring::digest::{Context, SHA256};
-use tempfile::{NamedTempFile, TempPath};
 use xorcast_catalog::Rule;
 use xorcast_ingest::Delivery;
 use xorcast_model::engine::TableInfo;
 use xorcast_model::writes::{Cells, Refusals};
-use xorcast_model::{Blob, Digest, Window, cbor};
+use xorcast_model::{Blob, CheckedPath, Digest, Window, cbor};
 
 use crate::load::{LoadError, source_of};
 use crate::{Error, ErrorKind, Node, Result, api};
@@ -103,10 +100,10 @@ impl Node {
             (own, rest) = rest.split_at(naming.batches_of_file(rest));
             let (path, additions) = self.file_of(&table.definition, own).await?;
             let content = if let Naming::Whole(content) = naming { content } else { digest_of(&additions) };
-            let key = Digest::of(format!("{:?}", (&node, self.best_unix_ms(), &path)).as_bytes()).to_string();
+            let key = Digest::of(format!("{:?}", (&node, self.best_unix_ms(), path.as_path())).as_bytes()).to_string();
             let content = Some(identity_of_rows(request_id.as_ref().unwrap_or(&key), files.len(), content));
             let name = format!("{}-{}.rows", Window { start_unix_s: self.best_unix_ms() / 1000 }, files.len() + 1);
-            let pushed = Delivery { name, path: path.to_path_buf(), content }.into();
+            let pushed = Delivery { name, path, content }.into();
             let refused_rows = statements(own).map(|it| it.refused_rows).sum();
             self.stage_file(
                 crate::load::Kind::OfRequest { refused_rows },
@@ -185,18 +182,18 @@ impl Node {
     }
 
     /// With the digests of its pieces.
-    async fn file_of(&self, definition: &str, batches: &[Batch]) -> Result<(TempPath, Vec<Digest>)> {
+    async fn file_of(&self, definition: &str, batches: &[Batch]) -> Result<(CheckedPath, Vec<Digest>)> {
         let writes = Vec::from_iter(batches.iter().map(|it| it.rows.clone()));
         let is_long = Naming::ByParquet.batches_of_file(batches) < batches.len();
         let (engine, definition) = (self.engine.clone(), definition.to_owned());
-        let mut file = NamedTempFile::new_in(self.scratch.folder())?;
+        let mut file = self.scratch.new_file()?;
         let join = move || {
             let mut additions = Vec::new();
             engine.join_writes(&definition, &mut writes.iter().map(Blob::read_all), &mut |piece| {
                 additions.push(Digest::of(&piece));
-                Ok(file.write_all(&piece)?)
+                Ok(file.write(&piece)?)
             })?;
-            Ok((file.into_temp_path(), additions))
+            Ok((file.finish()?, additions))
         };
         if is_long { self.cpu.in_background() } else { self.cpu.for_intake() }.heavy(join).await
     }

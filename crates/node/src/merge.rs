@@ -1,7 +1,5 @@
 //! Changes some rows of a lookup table: its next version is the rows that stay, and the new files.
 
-use std::io::Write;
-
 use xorcast_catalog::{Refusal, Rule, Submission};
 use xorcast_ingest::Delivery;
 use xorcast_net::Class;
@@ -36,16 +34,14 @@ impl Node {
         }
         let new = Vec::from_iter(files.iter().map(|it| (it.delivery.path.clone(), it.delivery.name.clone())));
         let (engine, definition) = (self.engine.clone(), table.definition.clone());
-        let mut kept = tempfile::NamedTempFile::new_in(scratch.folder())?;
+        let mut kept = scratch.new_file()?;
         let write = move || {
-            let mut sink = |piece: bytes::Bytes| {
-                Ok(scratch.disk_reserve().admit(piece.len()).and_then(|()| kept.write_all(&piece))?)
-            };
-            let rows = engine.rows_to_keep(&definition, &column, &new, &chunks, &mut sink)?;
-            Result::Ok((rows, kept.into_temp_path()))
+            let rows =
+                engine.rows_to_keep(&definition, &column, &new, &chunks, &mut |piece| Ok(kept.write(&piece)?))?;
+            Result::Ok((rows, kept.finish()?))
         };
         let (kept_rows, path) = self.cpu.heavy(write).await?;
-        files.push(Delivery { name: "unchanged rows".into(), path: path.to_path_buf(), content: None }.into());
+        files.push(Delivery { name: "unchanged rows".into(), path, content: None }.into());
         // The log refuses this if the table was loaded after `seen`, so that no other change is lost.
         let mut acknowledged = self.load_lookup(who, &table, files, Some(seen)).await?;
         acknowledged.pop();

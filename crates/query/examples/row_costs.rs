@@ -36,7 +36,7 @@ fn step<T>(name: &str, rows: usize, work: impl FnOnce() -> Result<(T, usize)>) -
 
 fn chunks_of(engine: &dyn Engine, definition: &str, file: &str) -> Result<Vec<Bytes>> {
     let mut chunks = Vec::new();
-    engine.read_file(definition, Path::new(file), file, &mut |chunk| {
+    engine.read_file(definition, &file.into(), file, &mut |chunk| {
         chunks.push(chunk);
         Ok(())
     })?;
@@ -53,7 +53,7 @@ fn main() -> Result<()> {
     let (engine, definition) = (xorcast_query::engine(), std::fs::read_to_string(schema)?);
     let table = Table::parse(&definition)?;
     let parse = || -> Result<usize> {
-        let batches = files.iter().map(|file| table.read(Path::new(file), file));
+        let batches = files.iter().map(|file| table.read(&file.into(), file));
         batches.into_iter().map(|batches| batches?.map(|batch| Ok(batch?.num_rows())).sum::<Result<usize>>()).sum()
     };
     let rows = parse()?;

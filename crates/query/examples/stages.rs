@@ -5,7 +5,6 @@
 //! The digest of the output shows whether a change kept the answer.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result};
@@ -32,7 +31,7 @@ fn main() -> Result<()> {
             chunks.push(chunk);
             Ok(())
         };
-        Ok((engine.read_file(&definition, Path::new(file), file, &mut keep)?, chunks))
+        Ok((engine.read_file(&definition, &file.into(), file, &mut keep)?, chunks))
     };
     let (rows, chunks): (Vec<_>, Vec<_>) = files.par_iter().map(read).collect::<Result<_>>()?;
     let (rows, chunks) = (rows.iter().sum::<u64>(), chunks.concat());

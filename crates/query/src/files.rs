@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
-use std::path::Path;
 
 use arrow::array::{AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
@@ -10,8 +9,8 @@ use arrow::datatypes::{SchemaRef, TimestampMicrosecondType};
 use bytes::Bytes;
 use itertools::Itertools;
 use xorcast_codec::{ChunkWriter, check_widening, read_chunk};
-use xorcast_model::Window;
 use xorcast_model::engine::{EngineError, FileRead, Result, Sink, Timed, TimedSink};
+use xorcast_model::{CheckedPath, Window};
 use xorcast_table::{BadRows, ParquetWriter, Reader, Table};
 
 use crate::row_digest::RowDigest;
@@ -44,7 +43,7 @@ impl StoredColumns {
 
 pub fn read(
     table: &Table,
-    path: &Path,
+    path: &CheckedPath,
     name: &str,
     chunks: Sink<'_>,
     note: &mut dyn FnMut(Window),
@@ -79,7 +78,7 @@ pub fn read(
 /// One pass. Nearly every batch lies in one window, and is then not even copied.
 pub fn read_by_window(
     table: &Table,
-    path: &Path,
+    path: &CheckedPath,
     name: &str,
     plausible: RangeInclusive<Window>,
     wanted: RangeInclusive<Window>,
@@ -208,7 +207,7 @@ mod tests {
             }
             Ok(())
         };
-        read_by_window(table, file.path(), "a", plausible, Window::ALL, &mut keep).unwrap();
+        read_by_window(table, &file.path().into(), "a", plausible, Window::ALL, &mut keep).unwrap();
         std::fs::write(file.path(), String::from_utf8(aside).unwrap().replace("2000", "2027")).unwrap();
         let mut rows = Vec::new();
         for batch in table.read(file.path(), "b").unwrap() {
@@ -245,7 +244,7 @@ mod tests {
                 chunks.push(chunk);
                 Ok(())
             };
-            let read = read(&table, file.path(), "a.csv", &mut keep, &mut |_| ()).unwrap();
+            let read = read(&table, &file.path().into(), "a.csv", &mut keep, &mut |_| ()).unwrap();
             assert_eq!((read.rows, read.bad_rows), (1, 0));
             chunks
         });

@@ -28,16 +28,15 @@ mod sql;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use xorcast_model::Window;
 use xorcast_model::engine::{
     Engine, EngineError, Feeder, FileNotes, NamedValues, Outline, OutputFormat, Plan, Query, Result, ResultFile, Sink,
     TableInfo, Timed, TimedSink, Unproved,
 };
 use xorcast_model::writes::{Cells, Refusals, Write, Written};
+use xorcast_model::{CheckedPath, Window};
 use xorcast_table::{Alteration, Table};
 
 pub use reference::{Progress, Reference, TableFiles, reference};
@@ -82,17 +81,17 @@ impl Engine for SqlEngine {
     fn plan_rereading(
         &self,
         [first, stored, present]: [&str; 3],
-        path: &Path,
+        path: &CheckedPath,
         name: &str,
     ) -> Result<xorcast_model::engine::Rereading> {
         Table::parse(first)?.plan_rereading(&Table::parse(stored)?, &Table::parse(present)?, path, name)
     }
 
-    fn examine_file(&self, definition: &str, path: &Path, name: &str) -> Result<FileNotes> {
+    fn examine_file(&self, definition: &str, path: &CheckedPath, name: &str) -> Result<FileNotes> {
         Table::parse(definition)?.examine(path, name)
     }
 
-    fn may_be_output(&self, definition: &str, path: &Path, name: &str) -> bool {
+    fn may_be_output(&self, definition: &str, path: &CheckedPath, name: &str) -> bool {
         Table::parse(definition).is_ok_and(|table| table.may_be_output(path, name))
     }
 
@@ -100,14 +99,14 @@ impl Engine for SqlEngine {
         Ok(Table::parse(definition)?.for_outputs().definition().to_owned())
     }
 
-    fn read_file(&self, definition: &str, path: &Path, name: &str, chunks: Sink<'_>) -> Result<u64> {
+    fn read_file(&self, definition: &str, path: &CheckedPath, name: &str, chunks: Sink<'_>) -> Result<u64> {
         Ok(self.read_noting_windows(definition, path, name, chunks, &mut |_| {})?.rows)
     }
 
     fn read_noting_windows(
         &self,
         definition: &str,
-        path: &Path,
+        path: &CheckedPath,
         name: &str,
         chunks: Sink<'_>,
         note: &mut dyn FnMut(Window),
@@ -118,7 +117,7 @@ impl Engine for SqlEngine {
     fn read_by_window(
         &self,
         definition: &str,
-        path: &Path,
+        path: &CheckedPath,
         name: &str,
         plausible: RangeInclusive<Window>,
         wanted: RangeInclusive<Window>,
@@ -160,7 +159,7 @@ impl Engine for SqlEngine {
         &self,
         definition: &str,
         column: &str,
-        files: &[(std::path::PathBuf, String)],
+        files: &[(CheckedPath, String)],
         chunks: &[xorcast_model::Blob],
         file: Sink<'_>,
     ) -> Result<u64> {

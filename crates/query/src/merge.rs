@@ -1,14 +1,13 @@
 //! Changes some rows of a lookup table.
 
 use std::collections::HashSet;
-use std::path::PathBuf;
 
 use arrow::array::BooleanArray;
 use arrow::compute::filter_record_batch;
 use arrow::row::{RowConverter, SortField};
 use xorcast_codec::read_chunk;
-use xorcast_model::Blob;
 use xorcast_model::engine::{EngineError, Result, Sink, check_memory};
+use xorcast_model::{Blob, CheckedPath};
 use xorcast_table::{ParquetWriter, Table};
 
 use crate::error;
@@ -19,7 +18,7 @@ const VALUES_MAX: usize = 1_000_000;
 pub fn rows_to_keep(
     table: &Table,
     column: &str,
-    files: &[(PathBuf, String)],
+    files: &[(CheckedPath, String)],
     chunks: &[Blob],
     file: Sink<'_>,
 ) -> Result<u64> {

@@ -111,7 +111,7 @@ fn read_files(
 
         let rows = engine().read_file(
             &table.definition,
-            path,
+            &path.into(),
             &path.display().to_string(),
             &mut keep_in(scratch, &mut chunks),
         )?;

@@ -27,7 +27,7 @@ fn split_from(first_wanted: Window, table: &str, seconds: impl IntoIterator<Item
     let plausible = Window { start_unix_s: 10 }..=LAST_PLAUSIBLE;
     xorcast_query::engine().read_by_window(
         table,
-        file.path(),
+        &file.path().into(),
         "in",
         plausible,
         first_wanted..=LAST_PLAUSIBLE,

@@ -1,14 +1,13 @@
 //! The toy engine, with files that exist only as their names.
 
 use std::ops::RangeInclusive;
-use std::path::Path;
 use std::sync::Arc;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use xorcast_model::engine::{Engine, Outline, Plan, Query, Result, Scan, Sink, TableInfo, TimedSink};
 use xorcast_model::writes::{Sighting, Write, Written};
-use xorcast_model::{Digest, Patience, Window};
+use xorcast_model::{CheckedPath, Digest, Patience, Window};
 use xorcast_toy::{Row, TimedRow, Toy};
 
 use crate::scenario::pick;
@@ -80,17 +79,17 @@ impl Engine for NamedFiles {
     fn read_by_window(
         &self,
         definition: &str,
-        path: &Path,
+        path: &CheckedPath,
         name: &str,
         plausible: RangeInclusive<Window>,
         wanted: RangeInclusive<Window>,
         sink: TimedSink<'_>,
     ) -> Result<()> {
-        let (text, window_s) = (std::fs::read_to_string(path)?, self.parse_table(definition)?.window_s);
+        let (text, window_s) = (std::io::read_to_string(path.open()?)?, self.parse_table(definition)?.window_s);
         xorcast_toy::split_by_window(&text, name, window_s, plausible, wanted, sink)
     }
 
-    fn read_file(&self, _: &str, _: &Path, name: &str, sink: Sink<'_>) -> Result<u64> {
+    fn read_file(&self, _: &str, _: &CheckedPath, name: &str, sink: Sink<'_>) -> Result<u64> {
         let rows = rows_of(name);
         xorcast_toy::chunks(&rows).into_iter().try_for_each(sink)?;
         Ok(rows.len() as u64)

@@ -136,6 +136,7 @@ async fn offer(ingester: &Ingester, table: &TableInfo, entry: Entry) -> Result<(
         ingester: ingester.clone(),
         table: table.clone(),
         position,
+        content: entry.path().into(),
         entry,
         now_unix_s,
         failing_for: Default::default(),

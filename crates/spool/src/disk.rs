@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use nix::libc;
 use tokio::signal::unix::{SignalKind, signal};
+use xorcast_model::checked::{CheckedPath, Mismatch};
 
 use crate::renames::Renames;
 
@@ -60,7 +61,7 @@ pub trait SpoolDisk: Send + Sync {
     fn stir(&self) -> BoxFuture<'static, ()> {
         Box::pin(std::future::ready(()))
     }
-    fn open(&self, path: &Path) -> io::Result<Box<dyn Read + Send>>;
+    fn open(&self, path: &CheckedPath) -> io::Result<Box<dyn Read + Send>>;
     /// Makes the folder of `to` if need be. It is not synced.
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
     fn remove(&self, path: &Path) -> io::Result<()>;
@@ -140,8 +141,8 @@ impl SpoolDisk for RealDisk {
         self.renames.as_ref().map_or_else(|| Box::pin(std::future::ready(())) as _, Renames::stir)
     }
 
-    fn open(&self, path: &Path) -> io::Result<Box<dyn Read + Send>> {
-        Ok(Box::new(File::open(path)?))
+    fn open(&self, path: &CheckedPath) -> io::Result<Box<dyn Read + Send>> {
+        Ok(Box::new(path.open()?))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -183,5 +184,6 @@ fn with_folder(path: &Path) -> io::Result<PathBuf> {
 /// would a bad sector, which is what a read error means once the file has been `failing_for` long.
 pub(crate) fn is_passing(error: &io::Error, failing_for: Duration) -> bool {
     matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM | libc::EAGAIN | libc::ETIMEDOUT))
+        || Mismatch::is_cause_of(error)
         || (error.raw_os_error() == Some(libc::EIO) && failing_for < READ_ERRORS_PATIENCE)
 }

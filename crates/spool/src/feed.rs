@@ -231,7 +231,8 @@ impl Feed {
         };
         let (ingester, table, position) = (self.ingester.clone(), self.table.clone(), self.position);
         let failing_for = self.failed.get(&entry.claimed_path()).map_or(Duration::ZERO, |it| it.last_at - it.first_at);
-        let mut taker = Taker { ingester, table, position, entry, now_unix_s, failing_for };
+        let mut taker =
+            Taker { ingester, table, position, content: entry.path().into(), entry, now_unix_s, failing_for };
         let Kind::File(lane) = kind else { return self.take_receipt(taker, now) };
         let take = async move {
             if let Some(named) = named
@@ -240,7 +241,7 @@ impl Feed {
                 return Ok(Taken::Done);
             }
             let Some(claimed) = taker.entry.claim()? else { return Ok(Taken::Done) };
-            taker.entry = claimed;
+            taker.follow(claimed);
             if is_marker(&taker.entry.name) {
                 return taker.take_marker().await.map(|()| Taken::Done);
             }
@@ -256,10 +257,10 @@ impl Feed {
         {
             return None;
         }
-        taker.entry = match taker.entry.claim() {
-            Ok(claimed) => claimed?,
+        match taker.entry.claim() {
+            Ok(claimed) => taker.follow(claimed?),
             Err(error) => return Some(std::future::ready(Err(error.into())).boxed()),
-        };
+        }
         let read = taker.read_receipt();
         if let Ok((window, receipt)) = &read {
             if self.unnamed.hold_back(&taker.entry, receipt, |path| self.queue.is_history(path)) {

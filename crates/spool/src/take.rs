@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use xorcast_catalog::{Intake, Label, Position, Refusal, Rejection, Rule, Source, input};
 use xorcast_ingest::{Digests, Error, Ingester, Lane, Pass, Result, Tally, TimedFile};
 use xorcast_model::engine::{EngineError, FileNotes, TableInfo};
-use xorcast_model::{Digest, Window};
+use xorcast_model::{CheckedPath, Digest, Window};
 
 use crate::disk::{FileKind, is_passing};
 use crate::folder::Entry;
@@ -26,6 +26,8 @@ pub(crate) struct Taker {
     /// The log had come this far before anything was stored.
     pub position: Position,
     pub entry: Entry,
+    /// The entry's. All reads of one try must agree.
+    pub content: CheckedPath,
     pub now_unix_s: i64,
     /// For how long every try has failed.
     pub failing_for: std::time::Duration,
@@ -38,9 +40,11 @@ impl Taker {
         let Some(first) = outcome.as_ref().err().and_then(Error::first_reading) else { return outcome };
         let ingester = self
             .ingester
-            .reading_as(first, &self.table, self.position, self.entry.path(), Label::bare(&self.name()))
+            .reading_as(first, &self.table, self.position, self.content.clone(), Label::bare(&self.name()))
             .await?;
-        Self { ingester, table: self.table.clone(), entry: self.entry.clone(), ..*self }.take_or_refuse(lane).await
+        Self { ingester, table: self.table.clone(), entry: self.entry.clone(), content: self.content.clone(), ..*self }
+            .take_or_refuse(lane)
+            .await
     }
 
     async fn take_or_refuse(&self, lane: Lane) -> Result<Taken> {
@@ -101,7 +105,7 @@ impl Taker {
             source: self.source(),
             route: xorcast_catalog::Route::Spooled,
             pushed_for: None,
-            path: self.entry.path(),
+            path: self.content.clone(),
             name: Label::bare(&self.name()),
             now_unix_s: self.now_unix_s,
             check_is_unchanged,
@@ -113,12 +117,17 @@ impl Taker {
         self.ingester.first_reading().is_some_and(|first| first.windows.is_some())
     }
 
+    /// To where its file lies once it is claimed.
+    pub fn follow(&mut self, claimed: Entry) {
+        (self.content, self.entry) = (claimed.path().into(), claimed);
+    }
+
     pub fn name(&self) -> String {
         self.entry.name.to_string_lossy().into_owned()
     }
 
     pub async fn digests(&self) -> std::io::Result<Digests> {
-        let (disk, path) = (self.entry.folder.disk.clone(), self.entry.path());
+        let (disk, path) = (self.entry.folder.disk.clone(), self.content.clone());
         self.ingester.cpu.heavy(move || Digests::of(disk.open(&path)?)).await
     }
 
@@ -175,6 +184,7 @@ impl Taker {
 
     /// Tells the log, and then sets the file aside. `windows` are where its rows belong, as far as can be told.
     pub async fn refuse(&self, digests: Option<Digests>, reason: String, windows: BTreeSet<Window>) -> Result<()> {
+        self.content.check()?;
         let sha256 = digests.map_or_else(|| self.stand_in_digest(), |it| it.sha256);
         let label = Label::new(&self.name(), sha256);
         if self.is_repeat() {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fmt;
-use std::io::Read;
+use std::io::{self, Read};
 
 use xorcast_catalog::{Intake, Label};
 use xorcast_ingest::{Error, RECEIPT_BYTES_MAX, Receipt, Result, check_start, plausible_windows};
@@ -91,8 +91,9 @@ impl Taker {
             return Err(Receipt::too_large());
         }
         let mut bytes = Vec::new();
-        let file = self.entry.folder.disk.open(&self.entry.path());
-        let read = file.and_then(|file| file.take(RECEIPT_BYTES_MAX).read_to_end(&mut bytes));
+        let open = || self.entry.folder.disk.open(&self.content).map(|file| file.take(RECEIPT_BYTES_MAX));
+        // The second read checks the first.
+        let read = (|| open()?.read_to_end(&mut bytes).and(io::copy(&mut open()?, &mut io::sink())))();
         read.map_err(|error| if is_passing(&error, self.failing_for) { error.into() } else { Error::invalid(error) })?;
         Ok((window, Receipt::parse(&String::from_utf8_lossy(&bytes))?))
     }

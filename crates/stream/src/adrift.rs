@@ -67,7 +67,7 @@ impl Stream {
         if writes.is_empty() {
             return Ok(None);
         }
-        let (_path, delivery) = self.join(&known, writes, page.serial() as i64).await?;
+        let delivery = self.join(&known, writes, page.serial() as i64).await?;
         let (file, digests) = (self.timed_file(&known, &delivery), ingester.digests_of(&delivery).await?);
         let file = xorcast_ingest::TimedFile { position: ingester.live.briefed_position(), ..file };
         file.offer(&Label::new(&file.name, digests.sha256).to_string(), digests).await

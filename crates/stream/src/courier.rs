@@ -1,13 +1,11 @@
 //! Takes a stream's parcels to the grid by the way that every file takes, and speaks for the stream to the log.
 
 use std::convert::Infallible;
-use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tempfile::TempPath;
 use tokio::time::{sleep, timeout_at};
 use xorcast_catalog::input::{self, Hold, Mark, Skips, Spans, Word};
 use xorcast_catalog::{Applied, Intake, Label, Refusal, Route, Rule};
@@ -151,7 +149,7 @@ impl Stream {
         // Which windows are plausible must not depend on a wild clock.
         ingester.host.grid_unix_ms().await?;
         let first_unix_ms = word.spans.iter().next().map_or(word.now_unix_ms, |(first, _)| first);
-        let (_path, delivery) = self.join(known, writes, first_unix_ms).await?;
+        let delivery = self.join(known, writes, first_unix_ms).await?;
         let (file, _hold) = (self.timed_file(known, &delivery), ingester.vault.hold_puts());
         // Its turn ends here, so that a box's many small streams do not queue for the log behind each other.
         let (mut pass, digests, _) = file.store_in_turn(&delivery).await?;
@@ -163,22 +161,20 @@ impl Stream {
         Ok(file.list(&label, digests, &FileNotes::default(), pass).await?.lagging)
     }
 
-    /// The file is named after a time, and lasts as long as its path.
-    pub async fn join(&self, known: &Known, writes: Vec<Bytes>, unix_ms: i64) -> Result<(TempPath, Delivery)> {
+    /// The file is named after a time.
+    pub async fn join(&self, known: &Known, writes: Vec<Bytes>, unix_ms: i64) -> Result<Delivery> {
         crate::check_takes_writes(&known.info)?;
         let ingester = &self.shared.ingester;
-        let (engine, definition) = (ingester.engine.clone(), known.info.definition.clone());
-        let folder = ingester.scratch.folder().to_owned();
+        let (engine, definition, scratch) =
+            (ingester.engine.clone(), known.info.definition.clone(), ingester.scratch.clone());
         let join = move || {
-            let (mut file, content) = (tempfile::NamedTempFile::new_in(folder)?, engine.digest_of_writes(&writes)?);
-            engine
-                .join_writes(&definition, &mut writes.into_iter().map(Ok), &mut |piece| Ok(file.write_all(&piece)?))?;
-            Result::Ok((file.into_temp_path(), content))
+            let (mut file, content) = (scratch.new_file()?, engine.digest_of_writes(&writes)?);
+            engine.join_writes(&definition, &mut writes.into_iter().map(Ok), &mut |piece| Ok(file.write(&piece)?))?;
+            Result::Ok((file.finish()?, content))
         };
         let ((path, content), name) =
             (ingester.cpu.heavy(join).await?, format!("{}.rows", Window { start_unix_s: unix_ms.div_euclid(1000) }));
-        let delivery = Delivery { name, path: path.to_path_buf(), content: Some(content) };
-        Ok((path, delivery))
+        Ok(Delivery { name, path, content: Some(content) })
     }
 
     pub fn timed_file<'a>(&'a self, known: &'a Known, delivery: &Delivery) -> TimedFile<'a> {

@@ -185,7 +185,7 @@ impl Streams {
 
     async fn read(&self, known: &Known, format: WriteFormat, request: &Request, now_unix_ms: i64) -> Result<Written> {
         let plausible = plausible_windows(now_unix_ms / 1000, known.info.window_s);
-        let (body, folder) = (request.body.clone(), self.0.ingester.scratch.folder().into());
+        let (body, folder) = (request.body.clone(), self.0.ingester.scratch.dir().into());
         let ignores_unknown_fields = !self.0.ingester.catalog.rules().has(Rule::ThirdTableOptions);
         let mut write =
             Write { format, body, plausible, folder, ignores_unknown_fields, old_backslashes_through_unix_ms: None };

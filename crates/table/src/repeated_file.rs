@@ -1,8 +1,7 @@
 //! Chooses the options for a file that comes again. Its stored values must stay, but an added column may need later options.
 
-use std::path::Path;
-
 use ring::digest::{Context, SHA256};
+use xorcast_model::CheckedPath;
 use xorcast_model::engine::{Gain, Rereading, Result};
 
 use crate::{Table, write_csv_rows};
@@ -16,7 +15,7 @@ struct Values {
 
 impl Table {
     /// This table first read the file, which has since been stored with the columns of `stored`.
-    pub fn plan_rereading(&self, stored: &Self, present: &Self, path: &Path, name: &str) -> Result<Rereading> {
+    pub fn plan_rereading(&self, stored: &Self, present: &Self, path: &CheckedPath, name: &str) -> Result<Rereading> {
         let (narrow, wide) = (self.with_columns_of(stored)?, self.with_columns_of(present)?);
         let by = |table: &Self, gain| Ok(Rereading { definition: table.definition().to_owned(), gain });
         let width = narrow.schema().fields().len();
@@ -34,7 +33,7 @@ impl Table {
         }
     }
 
-    fn values(&self, stored_width: usize, path: &Path, name: &str) -> Option<Values> {
+    fn values(&self, stored_width: usize, path: &CheckedPath, name: &str) -> Option<Values> {
         let mut reader = self.read(path, name).ok()?.setting_bad_rows_aside();
         let sides = [0..stored_width, stored_width..self.schema().fields().len()];
         let (mut sides, mut rows) = (sides.map(|columns| (Vec::from_iter(columns), Context::new(&SHA256))), 0);

@@ -20,13 +20,12 @@ mod files;
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use xorcast_model::engine::*;
-use xorcast_model::{Blob, Scratch, Window};
+use xorcast_model::{Blob, CheckedPath, Scratch, Window};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use crate::files::{TimedRow, file, parse_line, split_by_window, timed_file};
@@ -163,8 +162,8 @@ impl Engine for Toy {
         })
     }
 
-    fn read_file(&self, _: &str, path: &Path, name: &str, sink: Sink<'_>) -> Result<u64> {
-        let rows = files::rows(&std::fs::read_to_string(path)?, name)?;
+    fn read_file(&self, _: &str, path: &CheckedPath, name: &str, sink: Sink<'_>) -> Result<u64> {
+        let rows = files::rows(&std::io::read_to_string(path.open()?)?, name)?;
         chunks(&rows).into_iter().try_for_each(sink)?;
         Ok(rows.len() as u64)
     }
@@ -172,14 +171,14 @@ impl Engine for Toy {
     fn read_by_window(
         &self,
         definition: &str,
-        path: &Path,
+        path: &CheckedPath,
         name: &str,
         plausible: RangeInclusive<Window>,
         wanted: RangeInclusive<Window>,
         sink: TimedSink<'_>,
     ) -> Result<()> {
         split_by_window(
-            &std::fs::read_to_string(path)?,
+            &std::io::read_to_string(path.open()?)?,
             name,
             self.parse_table(definition)?.window_s,
             plausible,

@@ -1,6 +1,5 @@
 //! Boxes with a vault and a worker each.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -61,7 +60,13 @@ impl Engine for WithZoneRules {
         self.0.parse_table(create_table)
     }
 
-    fn read_file(&self, definition: &str, path: &Path, name: &str, chunks: Sink<'_>) -> engine::Result<u64> {
+    fn read_file(
+        &self,
+        definition: &str,
+        path: &xorcast_model::CheckedPath,
+        name: &str,
+        chunks: Sink<'_>,
+    ) -> engine::Result<u64> {
         self.0.read_file(definition, path, name, chunks)
     }
 

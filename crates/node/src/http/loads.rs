@@ -45,7 +45,7 @@ async fn stage(
     let ((table, source), mut staged) = (holder.write_to(&request.table, request.source)?, Vec::new());
     for api::Upload { name, key, is_whole } in request.files {
         let claimed = api.inbox.claim(&holder.name, &key)?;
-        let pushed = Pushed { is_whole, ..Delivery { name, path: claimed.0.clone(), content: None }.into() };
+        let pushed = Pushed { is_whole, ..Delivery { name, path: claimed.path.clone(), content: None }.into() };
         staged.push(api.node.stage_as(request.values, &holder.name, table, source.as_deref(), &key, pushed).await?);
     }
     Ok(Json(staged))

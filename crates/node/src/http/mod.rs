@@ -299,7 +299,7 @@ async fn ingest(
     let window = request.window.map(|window| window.parse().map_err(Error::invalid)).transpose()?;
     let deliveries = request.files.into_iter().zip(&claimed);
     let deliveries = deliveries.map(|(file, claimed)| {
-        let delivery = Delivery { name: file.name, path: claimed.0.clone(), content: None };
+        let delivery = Delivery { name: file.name, path: claimed.path.clone(), content: None };
         crate::push::Pushed { delivery, is_whole: file.is_whole, is_unsplit: request.is_unsplit }
     });
     if let Some(column) = request.merge_on {

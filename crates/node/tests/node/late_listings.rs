@@ -61,7 +61,7 @@ impl Late {
         let path = self.folder.path().join(name);
         std::fs::create_dir_all(path.parent().unwrap()).unwrap();
         std::fs::write(&path, text).unwrap();
-        Delivery { name: "late".into(), path, content: None }
+        Delivery { name: "late".into(), path: path.into(), content: None }
     }
 
     async fn push(&self, value: u64) -> Result<()> {

@@ -1,6 +1,5 @@
 //! What a box refuses to take in.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +7,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use xorcast_model::engine::{self, Engine, Plan, Query, Sink, TableInfo};
-use xorcast_model::{Grid, Window};
+use xorcast_model::{CheckedPath, Grid, Window};
 use xorcast_net::sim::Network;
 use xorcast_node::api::DropTable;
 use xorcast_node::{Delivery, ErrorKind, Node, Parts};
@@ -37,10 +36,11 @@ impl Engine for Watched {
         Ok(TableInfo { definition: create_table.into(), ..Toy::default().parse_table(plain)? })
     }
 
-    fn read_file(&self, definition: &str, path: &Path, name: &str, chunks: Sink<'_>) -> engine::Result<u64> {
+    fn read_file(&self, definition: &str, path: &CheckedPath, name: &str, chunks: Sink<'_>) -> engine::Result<u64> {
         self.reads.lock().push((name.into(), definition.into()));
         let rows = Toy::default().read_file("t", path, name, chunks);
         if let Some(content) = self.replaces_file_with {
+            let path = path.as_path();
             std::fs::write(path.with_extension("draft"), content).unwrap();
             std::fs::rename(path.with_extension("draft"), path).unwrap();
         }

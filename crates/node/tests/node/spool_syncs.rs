@@ -62,7 +62,7 @@ impl SpoolDisk for Ailing {
         Box::pin(std::future::pending())
     }
 
-    fn open(&self, path: &Path) -> io::Result<Box<dyn Read + Send>> {
+    fn open(&self, path: &xorcast_model::CheckedPath) -> io::Result<Box<dyn Read + Send>> {
         self.check(Call::Open).and_then(|()| self.disk.open(path))
     }
 

@@ -47,7 +47,7 @@ impl Tables {
             chunks.push(chunk);
             Ok(())
         };
-        engine().read_file(definition, path, "rows.csv", &mut keep).unwrap();
+        engine().read_file(definition, &path.into(), "rows.csv", &mut keep).unwrap();
     }
 
     pub fn chunks(&self, table: &str) -> &[Bytes] {

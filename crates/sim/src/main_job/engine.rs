@@ -2,7 +2,6 @@
 
 use std::any::Any;
 use std::ops::RangeInclusive;
-use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 
@@ -12,7 +11,7 @@ use rustc_hash::FxHashMap;
 use xorcast_catalog::window_after;
 use xorcast_model::engine::*;
 use xorcast_model::processor::spend;
-use xorcast_model::{Blob, Digest, Window};
+use xorcast_model::{Blob, CheckedPath, Digest, Window};
 use xorcast_net::Class;
 use xorcast_net::sim::Network;
 use xorcast_toy::Toy;
@@ -104,7 +103,7 @@ impl Engine for Readings {
         Toy::default().parse_table(definition)
     }
 
-    fn read_file(&self, _: &str, _: &Path, name: &str, sink: Sink<'_>) -> Result<u64> {
+    fn read_file(&self, _: &str, _: &CheckedPath, name: &str, sink: Sink<'_>) -> Result<u64> {
         let mut runs = self.whole.meters.runs_of(name);
         runs.sort_by_key(|it| it.token());
         let bytes: usize = runs.iter().map(|it| Form::Stored.bytes(it.rows)).sum();
@@ -117,7 +116,7 @@ impl Engine for Readings {
     fn read_by_window(
         &self,
         definition: &str,
-        path: &Path,
+        path: &CheckedPath,
         name: &str,
         _: RangeInclusive<Window>,
         _: RangeInclusive<Window>,

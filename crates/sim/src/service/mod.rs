@@ -358,7 +358,7 @@ impl Service<'_> {
     fn upload(&self, name: &str, text: &str) -> Delivery {
         let path = self.uploads.path().join(name);
         std::fs::write(&path, text).expect("there is room for a few small files");
-        Delivery { name: name.to_owned(), path, content: None }
+        Delivery { name: name.to_owned(), path: path.into(), content: None }
     }
 
     /// Until some time before the last window closes.

@@ -1,12 +1,11 @@
 //! What a box in service has around it: a spool, and a clock that may go wild.
 
 use std::ops::RangeInclusive;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
-use xorcast_model::Window;
 use xorcast_model::engine::{Engine, Plan, Query, Result, Sink, TableInfo, TimedSink};
+use xorcast_model::{CheckedPath, Window};
 use xorcast_node::{Node, Parts, SpoolDisk};
 use xorcast_toy::Toy;
 
@@ -48,22 +47,22 @@ impl Engine for SpooledFiles {
         self.planner.parse_table(definition)
     }
 
-    fn read_file(&self, definition: &str, path: &Path, name: &str, sink: Sink<'_>) -> Result<u64> {
+    fn read_file(&self, definition: &str, path: &CheckedPath, name: &str, sink: Sink<'_>) -> Result<u64> {
         Toy::default().read_file(definition, path, name, sink)
     }
 
     fn read_by_window(
         &self,
         definition: &str,
-        path: &Path,
+        path: &CheckedPath,
         name: &str,
         plausible: RangeInclusive<Window>,
         wanted: RangeInclusive<Window>,
         sink: TimedSink<'_>,
     ) -> Result<()> {
-        let text = match path.starts_with(ROOT) {
+        let text = match path.as_path().starts_with(ROOT) {
             true => std::io::read_to_string(self.disk.open(path)?)?,
-            false => std::fs::read_to_string(path)?,
+            false => std::io::read_to_string(path.open()?)?,
         };
         xorcast_toy::split_by_window(&text, name, self.parse_table(definition)?.window_s, plausible, wanted, sink)
     }

@@ -15,7 +15,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::watch;
 use tokio::time::Instant;
-use xorcast_model::Digest;
+use xorcast_model::{CheckedPath, Digest};
 use xorcast_node::{FileKind, FileStatus, SpoolDisk};
 
 pub const ROOT: &str = "/spool";
@@ -363,8 +363,8 @@ impl SpoolDisk for Mount {
         }
     }
 
-    fn open(&self, path: &Path) -> io::Result<Box<dyn Read + Send>> {
-        let mut system = self.system()?;
+    fn open(&self, path: &CheckedPath) -> io::Result<Box<dyn Read + Send>> {
+        let (mut system, path) = (self.system()?, path.as_path());
         let bytes = system.file(path)?.bytes.clone();
         system.read.insert(Digest::of(&bytes), (path.to_owned(), bytes.clone()));
         Ok(Box::new(Cursor::new(bytes)))

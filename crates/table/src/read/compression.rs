@@ -41,8 +41,8 @@ pub fn hashing(source: Box<dyn Read + Send>, digest: Unpacked) -> Box<dyn Read +
 
 impl crate::Table {
     /// [`crate::Reader::unpacked`] for a file that cannot be read as rows.
-    pub fn unpacked_digest(path: &std::path::Path) -> Option<Digest> {
-        let (mut file, mut magic, digest) = (CheckedPath::from(path).open().ok()?, Vec::new(), Unpacked::default());
+    pub fn unpacked_digest(path: &CheckedPath) -> Option<Digest> {
+        let (mut file, mut magic, digest) = (path.open().ok()?, Vec::new(), Unpacked::default());
         file.by_ref().take(4).read_to_end(&mut magic).ok()?;
         let (content, _) = inflate(magic, file).ok().filter(|(_, is_compressed)| *is_compressed)?;
         io::copy(&mut hashing(content, digest.clone()).take(REFUSED_BYTES_HASHED_MAX), &mut io::sink()).ok()?;

@@ -1,6 +1,5 @@
 //! A multicast leaves out what the cell has heard before, and the object is as safe as any, whoever is out of step.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -31,7 +30,7 @@ impl Engine for Rosters {
         unreachable!()
     }
 
-    fn read_file(&self, _: &str, _: &Path, _: &str, _: Sink<'_>) -> Result<u64> {
+    fn read_file(&self, _: &str, _: &xorcast_model::CheckedPath, _: &str, _: Sink<'_>) -> Result<u64> {
         unreachable!()
     }
 

@@ -115,6 +115,18 @@ async fn tokens_decide_who_may_read_and_who_may_change() {
 }
 
 #[tokio::test]
+async fn an_upload_that_the_disk_has_damaged_is_not_acknowledged() {
+    let site = Site::with_small_table();
+    let admin = Caller::new(&site, &site.read("c/admin.token"));
+    for (on_disk, expected) in [("k,v\nz,8\n", StatusCode::SERVICE_UNAVAILABLE), ("k,v\nz,9\n", StatusCode::OK)] {
+        assert_eq!(admin.call(Method::PUT, "/v1/upload?key=k", "k,v\nz,9\n").await.0, StatusCode::OK);
+        std::fs::write(&crate::harness::entries(&site.path("c/data/n003/inbox"))[0], on_disk).unwrap();
+        let ingest = json!({ "table": "t", "window": WINDOW, "files": [{ "name": "b.csv", "key": "k" }] });
+        assert_eq!(admin.call(Method::POST, "/v1/ingest", ingest).await.0, expected);
+    }
+}
+
+#[tokio::test]
 async fn a_remote_client_uploads_submits_and_resumes_a_download() {
     let site = Site::with_small_table();
     let admin = Caller::new(&site, &site.read("c/admin.token"));
