@@ -47,3 +47,8 @@ fn the_logs_of_0_6_0_give_the_same_verdicts_and_snapshots_at_every_entry() {
 fn the_logs_of_0_7_0_give_the_same_verdicts_and_snapshots_at_every_entry() {
     assert_replays(Rules::V2, include_bytes!("fixtures/logs-0.7.0.bin"));
 }
+
+#[test]
+fn the_logs_of_0_8_0_give_the_same_verdicts_and_snapshots_at_every_entry() {
+    assert_replays(Rules::V3, include_bytes!("fixtures/logs-0.8.0.bin"));
+}
