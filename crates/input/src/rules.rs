@@ -77,8 +77,6 @@ pub enum Rule {
     StatedAllClears,
     /// Highest counts are looked for in all results, and anew for other columns.
     WholeExaminations,
-    /// A warning keeps its identity and an owner through a cut, a recovery and a restore.
-    KeptBoards,
     /// No entry takes time that grows with the state.
     BoundedEntries,
     /// A recovery begins its epoch before it recalls anything, and deletes nothing by an unconfirmed setting.
@@ -99,9 +97,7 @@ impl Rule {
             | ProvedStreams | RememberedInput | BackdatedLookups | ZonesOfResults | ThirdTableOptions | ShortPath
             | Warnings | FirstResults => Rules::V3,
             OrderedRequests => Rules::V4,
-            StatedAllClears | WholeExaminations | KeptBoards | BoundedEntries | OrderedRecovery | PinnedDoubts => {
-                Rules::V4
-            }
+            StatedAllClears | WholeExaminations | BoundedEntries | OrderedRecovery | PinnedDoubts => Rules::V4,
         }
     }
 }

@@ -53,7 +53,7 @@ fn main() -> Result<()> {
     let (engine, definition) = (xorcast_query::engine(), std::fs::read_to_string(schema)?);
     let table = Table::parse(&definition)?;
     let parse = || -> Result<usize> {
-        let batches = files.iter().map(|file| table.read(&file.into(), file));
+        let batches = files.iter().map(|file| table.read(file, file));
         batches.into_iter().map(|batches| batches?.map(|batch| Ok(batch?.num_rows())).sum::<Result<usize>>()).sum()
     };
     let rows = parse()?;
