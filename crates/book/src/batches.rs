@@ -88,7 +88,7 @@ impl State {
             |&(revision, position): &(u32, Position)| revision >= job.revision || self.jobs.is_running_at(position);
         let is_overtaken =
             self.has_job(&job.id) || self.slot(name, window).is_some_and(|it| it.jobs.iter().any(is_in_the_way));
-        if is_overtaken || self.has_expired(name, window) || Glance::digest(&job.pin) != read {
+        if is_overtaken || self.has_expired(name, window) || Glance::digest(&job.pin, self.rules()) != read {
             return None;
         }
         let (output, moved) = (Output { parts: Vec::new() }, Some(Moved { bytes: output_bytes, place: None }));

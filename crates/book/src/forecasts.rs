@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use minicbor::{Decode, Encode};
-use xorcast_input::{Content, File, Reading};
+use xorcast_input::{Content, File, Reading, Rule, Shortfall};
 use xorcast_model::Window;
 
 use crate::{Job, Pin, Refusal, State, Submission, WithFiles, window_after};
@@ -68,7 +68,26 @@ impl State {
             reads.insert(table.clone(), reading);
         }
         pin.forecasts = Some(Box::new(Forecasts { range, reads }));
+        pin.gaps.doubts = self.doubts_of_forecasts(pin);
         Ok(())
+    }
+
+    /// What keeps a job that had doubts about its forecasts from being final if it runs again. A later doubt outdates nothing.
+    pub fn lasting_doubts(&self, job: &Job) -> Option<Vec<String>> {
+        job.pin.gaps.doubts.as_ref().and_then(|_| self.doubts_of_forecasts(&job.pin))
+    }
+
+    /// A window that owes nothing can still have a file in doubt. This names the first of each table.
+    fn doubts_of_forecasts(&self, pin: &Pin) -> Option<Vec<String>> {
+        let forecasts = pin.forecasts.as_ref().filter(|_| self.rules().has(Rule::PinnedDoubts))?;
+        let first_of = |table: &String| {
+            self.input.kept_windows(table, forecasts.range.clone()).find_map(|window| {
+                let (source, doubt) = self.input.doubts(table, window).into_iter().next()?;
+                let shortfall = Shortfall { doubts: vec![doubt], ..Shortfall::default() };
+                Some(format!("for {window} of table {table:?}, {source} {shortfall}"))
+            })
+        };
+        Some(Vec::from_iter(forecasts.reads.keys().filter_map(first_of))).filter(|it| !it.is_empty())
     }
 
     /// All that a job read of tables of readings, with its forecasts.

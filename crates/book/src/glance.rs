@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
-use xorcast_input::{File, Totals};
+use xorcast_input::{File, Rule, Rules, Totals};
 use xorcast_model::{Digest, Moment, Object, cbor};
 
 use crate::findings::Kept;
@@ -40,9 +40,12 @@ pub struct Glance {
 
 impl Glance {
     /// The same for two pins that read the same and lack the same, wherever they are in the log.
-    pub(crate) fn digest(Pin { reads, versions, results, gaps, given_up, .. }: &Pin) -> Digest {
-        let reads = Vec::from_iter(reads.iter().map(|(name, it)| (name, it.table, it.read.digest)));
-        Digest::of(&cbor::encode(&(reads, versions, results, gaps, given_up)))
+    pub(crate) fn digest(pin: &Pin, rules: Rules) -> Digest {
+        let Pin { reads, forecasts, versions, results, gaps, given_up, now_unix_ms, .. } = pin;
+        let forecasts = forecasts.iter().filter(|_| rules.has(Rule::PinnedDoubts)).flat_map(|it| &it.reads);
+        let reads = Vec::from_iter(reads.iter().chain(forecasts).map(|(name, it)| (name, it.table, it.read.digest)));
+        let read = Digest::of(&cbor::encode(&(reads, versions, results, gaps, given_up)));
+        now_unix_ms.map_or(read, |now| Digest::of(&cbor::encode(&(read, now))))
     }
 }
 
@@ -71,7 +74,7 @@ impl WithFiles<'_> {
         if exceeds(FETCHED_MAX, false) || exceeds(SIFTED_MAX, true) {
             return Ok(None);
         }
-        let (read, mut job) = (Glance::digest(&pin), Job::new(submission, pin));
+        let (read, mut job) = (Glance::digest(&pin, self.rules()), Job::new(submission, pin));
         job.since_pin = state.since_pin(&job);
         let input = WithFiles { state: &state, files: self.files }.input_of(&job);
         let input = input.filter(|it| it.results.values().map(Vec::len).sum::<usize>() <= BUNDLES_MAX);
@@ -121,7 +124,7 @@ impl State {
 
     /// That of a [`Glance`], however large the input is.
     pub fn pin_digest(&self, submission: &Submission) -> Result<Digest, Refusal> {
-        Ok(Glance::digest(&self.at_next_position().pin(submission)?))
+        Ok(Glance::digest(&self.at_next_position().pin(submission)?, self.rules()))
     }
 
     /// A copy to pin a job in, which is then only read.

@@ -43,11 +43,14 @@ impl State {
     pub(crate) fn take_in(&mut self, mut command: Command) -> Verdict {
         self.condemned.check_ids(command.object_ids())?;
         let (deed, subject) = (command.describe(), command.subject());
-        let (mut altered, mut dropped, mut outdated) = (None, None, Vec::new());
+        let (mut altered, mut dropped, mut unconfirmed, mut outdated) = (None, None, None, Vec::new());
         let sets_retention = matches!(command, Command::SetRetention { .. });
         match &mut command {
             Command::AlterTable { name, .. } => altered = Some(name.clone()),
-            Command::Intake { table, intake } => self.check_is_not_held(table, intake)?,
+            Command::Intake { table, intake } => {
+                self.check_is_not_held(table, intake)?;
+                unconfirmed = self.strictly_unconfirmed_tables().find(|it| *it == table).cloned();
+            }
             Command::DropTable { name, id, .. } if self.input.table_id(name) == Some(*id) => {
                 self.check_can_be_dropped(name)?;
                 (dropped, outdated) = (self.input.table(name), self.results_outdated_by(name));
@@ -58,7 +61,10 @@ impl State {
             _ => {}
         }
         let may_expire = matches!(command, Command::Age { .. });
-        let (applied, touched) = self.input.apply(command, self.position)?;
+        let (applied, touched) = match unconfirmed {
+            Some(table) => self.input.apply_amid_resends(&table, command, self.position)?,
+            None => self.input.apply(command, self.position)?,
+        };
         outdated.into_iter().for_each(|job| self.jobs.put(job));
         let has_withdrawn = touched.iter().any(|(table, windows)| {
             windows.iter().any(|&it| self.input.window(table, it).withdrawn_at == self.position)
@@ -95,7 +101,7 @@ impl State {
         windows: &mut Spared,
         versions: &mut BTreeSet<Position>,
     ) {
-        let unconfirmed = BTreeSet::from_iter(self.tables_of_unconfirmed_retention());
+        let unconfirmed = BTreeSet::from_iter(self.strictly_unconfirmed_tables());
         for (table, overdue) in self.input.overdue_windows(now_unix_ms, retention_s) {
             let is_held = unconfirmed.contains(&table);
             let readers = Vec::from_iter(self.running_jobs().filter(|job| job.pin.reads.contains_key(&table)));

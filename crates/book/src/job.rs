@@ -247,6 +247,9 @@ pub struct Pin {
     /// When it came back in a forced recovery, the log had other readings than it read. From cluster version 4 on.
     #[n(25)]
     pub has_lost_readings: Option<bool>,
+    /// The `now()` of a scheduled job that is not its window's first. From cluster version 4 on.
+    #[n(26)]
+    pub now_unix_ms: Option<i64>,
 }
 
 /// Outputs never change, so a job pins only which results it reads.

@@ -11,7 +11,7 @@ use xorcast_model::{Object, OwnWindow, Window};
 use crate::ranges::{Asker, Extent};
 use crate::{
     Bundle, Gaps, Job, Pin, RankedSchedule, Refusal, State, Submission, WithFiles, describe_gap, is_query_id,
-    results_definition, schedule_behind, window_after,
+    results_definition, revision_of, schedule_behind, window_after,
 };
 
 /// A job's pinned input, with its objects where they are now. Tables and files always come in the same order.
@@ -97,8 +97,28 @@ impl WithFiles<'_> {
 const FIRST_ENGINE_TO_KEEP_NOW: u32 = 8;
 
 impl State {
-    /// A window keeps the `now()` of its first result by this query, as it keeps its lookup tables.
+    /// A window keeps the `now()` of its first result by this query, as it keeps its lookup tables. A job that is still
+    /// running may become that result.
+    fn pin_now(
+        &self,
+        pin: &Pin,
+        Submission { id, schedule, windows, sql, format, by, .. }: &Submission,
+    ) -> Option<i64> {
+        let (name, &window) = schedule.as_ref().zip(windows.last()).filter(|_| self.rules().has(Rule::PinnedDoubts))?;
+        let has_query = |it: &Job| (&it.sql, &it.format, &it.pin.versions) == (sql, format, &pin.versions);
+        let mut earlier = self.revisions(name, window).peekable();
+        (revision_of(id) > 1 || earlier.peek().is_some()).then(|| {
+            let alike = earlier.filter(|it| (it.output().is_some() || it.is_running()) && has_query(it));
+            alike.last().map_or(by.unix_ms, |first| self.now_of(&first))
+        })
+    }
+
     fn now_of(&self, job: &Job) -> i64 {
+        job.pin.now_unix_ms.unwrap_or_else(|| self.unpinned_now_of(job))
+    }
+
+    /// For a window's first job, and for any that an earlier cluster version pinned.
+    fn unpinned_now_of(&self, job: &Job) -> i64 {
         let slot = job.slot().filter(|_| job.revision > 1 && job.engine >= FIRST_ENGINE_TO_KEEP_NOW);
         let earlier = slot.into_iter().flat_map(|(name, window)| self.revisions(name, window));
         let alike = earlier.filter(|it| it.revision < job.revision && it.output().is_some() && it.has_query_of(job));
@@ -160,6 +180,7 @@ impl State {
             }
         }
         self.pin_forecasts(&mut pin, submission)?;
+        pin.now_unix_ms = self.pin_now(&pin, submission);
         let left_out =
             submission.set_aside_left_out.iter().flatten().filter(|_| self.rules().has(Rule::SetAsideCounts));
         for (table, counted) in left_out {

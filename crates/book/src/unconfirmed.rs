@@ -72,8 +72,8 @@ impl State {
             || behind.iter().all(|it| self.input.table_id(it).is_none())
     }
 
-    /// Those whose retention a lost history may have made longer.
-    pub(crate) fn tables_of_unconfirmed_retention(&self) -> impl Iterator<Item = &String> {
+    /// Those whose input does not expire, and whose withdrawals no push undoes.
+    pub(crate) fn strictly_unconfirmed_tables(&self) -> impl Iterator<Item = &String> {
         self.unconfirmed.iter().flat_map(|it| it.keys()).filter(|_| self.rules().has(Rule::OrderedRecovery))
     }
 

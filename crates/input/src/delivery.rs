@@ -193,7 +193,7 @@ impl TableData {
         let is_its_own = |digest| self.withdrawn.contains_key(&(digest, holder.clone()));
         let undoes_it =
             delivery.route != Route::Spooled && holder.node.is_some() && digests.into_iter().any(is_its_own);
-        (!undoes_it).then(|| match table == self.table.created_at {
+        (!undoes_it || self.is_amid_resends).then(|| match table == self.table.created_at {
             true => format!("was withdrawn from {source} before"),
             false => "was withdrawn before the table was made again".to_owned(),
         })

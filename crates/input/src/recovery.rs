@@ -497,6 +497,21 @@ impl Input {
         self.settle_with_legacies(now)
     }
 
+    /// While a table is unconfirmed, collectors send everything again. So no push undoes a withdrawal.
+    pub fn apply_amid_resends(
+        &mut self,
+        table: &str,
+        command: Command,
+        now: Position,
+    ) -> Result<(crate::Applied, Touched), Refusal> {
+        let mark =
+            |input: &mut Self, is| input.tables.get_mut(table).into_iter().for_each(|it| it.is_amid_resends = is);
+        mark(self, true);
+        let outcome = self.apply(command, now);
+        mark(self, false);
+        outcome
+    }
+
     pub fn call_the_roll(&mut self, grid: &BTreeSet<NodeId>) {
         self.roll.clone_from(grid);
         self.heirs().into_iter().for_each(|name| self.heir_mut(&name).call_the_roll(grid));

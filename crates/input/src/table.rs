@@ -134,6 +134,9 @@ pub(crate) struct TableData {
     pub untraced: Option<crate::untraced::Undated>,
     #[cbor(skip)]
     pub old_packed: crate::namesakes::OldPackedCache,
+    /// During a command: see [`crate::Input::apply_amid_resends`].
+    #[cbor(skip)]
+    pub is_amid_resends: bool,
     /// The windows that the command under way has changed.
 
     #[cbor(skip)]

@@ -183,6 +183,11 @@ impl Input {
         Wholeness { is_sourceless, ..data.map(|data| data.wholeness(window, is_scheduled)).unwrap_or_default() }
     }
 
+    /// The files of a window whose rows count in no final result.
+    pub fn doubts(&self, table: &str, window: Window) -> Vec<(Source, Doubt)> {
+        self.data(table).map(|data| data.doubts(window)).unwrap_or_default()
+    }
+
     /// The boxes of which the window may lack rows by an operator's word, though they owe nothing.
     pub fn given_up(&self, table: &str, window: Window) -> BTreeSet<NodeId> {
         let no_box = self.rules.has(Rule::OwedReceipts).then_some(NO_BOX);

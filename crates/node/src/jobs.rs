@@ -224,7 +224,7 @@ impl Node {
             tables_without_sources: job.pin.gaps.sourceless.into_iter().collect(),
             expired_windows: job.pin.gaps.expired.iter().map(Window::to_string).collect(),
             unconfirmed_tables: job.pin.gaps.doubted_tables.into_iter().flatten().collect(),
-            doubts: job.pin.gaps.doubts.unwrap_or_default(),
+            doubts: job.pin.gaps.doubts.iter().flatten().map(|it| self.link.grid().with_names(it)).collect(),
             input_from: job.pin.range.as_ref().map(|range| range.start.to_string()),
             input_to: job.pin.range.as_ref().map(|range| range.end.to_string()),
             incomplete_results: job.pin.gaps.results.into_iter().map(Into::into).collect(),

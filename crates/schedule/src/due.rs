@@ -216,7 +216,8 @@ impl Outlook<'_> {
         if history.jobs.is_empty() && self.awaits_files(closed, &query) {
             return None;
         }
-        let gaps = self.state.gaps_in(&query.tables, &windows, range, true);
+        let doubts = history.jobs.first().and_then(|last| self.state.lasting_doubts(last));
+        let gaps = Gaps { doubts, ..self.state.gaps_in(&query.tables, &windows, range, true) };
         let reason = self.reason(closed, &query, &gaps).filter(|_| !input.is_empty() || gaps.is_empty())?;
         let (result, is_late) = (history.result(), self.is_late(closed.of, window));
         let obstacles = self.obstacles(&query.tables, window, self.state.with_forecasts(name, window, range).as_ref());
@@ -460,6 +461,7 @@ impl Outlook<'_> {
         is_early
             && self.state.result(name, window).is_some()
             && !is_partial(job)
+            && self.state.lasting_doubts(job).is_none()
             && self.state.gaps_in(&tables, &job.windows, job.pin.range.as_ref(), true).is_empty()
     }
 

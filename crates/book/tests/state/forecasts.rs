@@ -105,3 +105,49 @@ fn a_window_has_no_first_result_while_a_lost_job_may_have_given_it() {
     assert!(firsts_after(&ids[1], &ids[..1]).is_empty());
     assert_eq!(firsts_after(&ids[0], &[]), [1], "a box that held it is back");
 }
+
+fn submission_for(state: &State, revision: u32, unix_ms: i64) -> Submission {
+    let (range, schedule) = (crate::roll_ups::ranked(state, "ahead").range(nth(0)), Some("ahead".into()));
+    let (windows, by) = ([nth(0)].into(), Stamp { unix_ms, ..Stamp::default() });
+    Submission {
+        windows,
+        range,
+        schedule,
+        by,
+        provisional: true,
+        ..submission(&scheduled_id("ahead", nth(0), revision))
+    }
+}
+
+#[test]
+fn a_job_that_ran_beforehand_does_not_pin_the_same_once_a_forecast_is_withdrawn() {
+    let mut state = with_forecasts(Some(true));
+    let before = state.pin_digest(&submission_for(&state, 1, 0));
+    apply(&mut state, [withdraw(nth(2), 12)]);
+    assert_ne!(state.pin_digest(&submission_for(&state, 1, 0)), before);
+}
+
+#[test]
+fn a_job_has_one_now_whenever_the_job_that_it_overtakes_commits() {
+    let mut state = with_forecasts(Some(true));
+    let [first, second] = [(1, 5), (2, 9)].map(|(revision, unix_ms)| submission_for(&state, revision, unix_ms));
+    let now = |state: &State| state.unsealed().unwrap().pinned_input(&second.id).unwrap().query.now_unix_ms;
+    apply(&mut state, [first.clone(), second.clone()].map(Command::Submit));
+    let at_its_start = now(&state);
+    let (output, stats) = (xorcast_model::Output { parts: Vec::new() }, Default::default());
+    apply(&mut state, [Command::Commit { job: first.id, attempt: 1, output, stats, unix_ms: 0, yardstick: None }]);
+    assert_eq!([at_its_start, now(&state)], [5, 5]);
+}
+
+#[test]
+fn a_forecast_that_is_in_doubt_makes_a_result_provisional_until_it_is_kept() {
+    let mut state = with_forecasts(Some(true));
+    let earlier = run(&mut state, "ahead", nth(0));
+    let again = intake(Intake::Deliver(delivery("@again", vec![(nth(2), file(0, 12))])));
+    apply(&mut state, [withdraw(nth(2), 12), again]);
+    let job = run(&mut state, "ahead", nth(0));
+    assert!(job.pin.gaps.to_string().contains("12.csv"), "{}", job.pin.gaps);
+    assert!(state.lasting_doubts(&job).is_some() && state.lasting_doubts(&earlier).is_none());
+    apply(&mut state, [intake(Intake::Dismiss { window: nth(2), keep_rows: true, by: Stamp::default() })]);
+    assert!(state.lasting_doubts(&job).is_none() && !run(&mut state, "ahead", nth(0)).is_provisional());
+}

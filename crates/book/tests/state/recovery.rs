@@ -370,3 +370,14 @@ fn later_rows_are_not_counted_against_rows_that_a_recovery_lost() {
     apply(&mut state, [add(file(0, 3))]);
     assert_eq!(later_rows(&state), None);
 }
+
+#[test]
+fn a_push_undoes_no_withdrawal_while_its_table_is_unconfirmed() {
+    for is_confirmed in [false, true] {
+        let mut state = after([add(file(0, 1)), receipt(1)]);
+        state.begin_epoch(1);
+        apply(&mut state, [withdraw(1)].into_iter().chain(is_confirmed.then(confirm_all)));
+        apply(&mut state, [add(file(0, 1)), confirm_all()]);
+        assert_eq!(state.gaps(&[TABLE.into()].into(), &[WINDOW].into()).is_empty(), is_confirmed);
+    }
+}

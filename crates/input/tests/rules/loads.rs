@@ -457,3 +457,10 @@ fn a_query_reads_a_window_of_a_gap_that_was_given_up() {
     let state = after([load(vec![loaded(1, &[1]), loaded(2, &[4])]), give_up_all("@load")]);
     assert_eq!(state.windows_needed(TABLE, nth(1)..nth(5), nth(9)).unwrap().within, [1, 2, 4].map(nth).into());
 }
+
+#[test]
+fn known_issue_excusing_a_collectors_outage_makes_a_gap_between_its_loads_whole() {
+    let around = [0, 4].map(|it| receipt_of(Source::named("@c"), nth(it), &[]));
+    let state = after(around.into_iter().chain([load(vec![loaded(1, &[1]), loaded(2, &[3])]), give_up_all("@c")]));
+    assert!(whole(&state).contains(&2));
+}

@@ -75,3 +75,10 @@ fn neither_an_earlier_stop_nor_a_file_that_ends_in_the_next_window_hides_the_los
         assert!(lacks(&state).contains(DOUBT));
     }
 }
+
+#[test]
+fn known_issue_a_folder_that_is_lost_before_its_first_receipt_needs_no_operators_word() {
+    let undecided = open_with(0, &["north"], Folder { has_files: true, has_receipt: false }, false);
+    let state = after([undecided, folder("north", 2)].into_iter().chain(sent(BOX, "north", 1)));
+    assert_eq!(lacks(&state), "");
+}
