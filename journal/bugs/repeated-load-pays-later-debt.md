@@ -11,3 +11,5 @@
 **Test.** `a_load_that_is_repeated_pays_no_later_debt_of_the_same_name` in `crates/input/tests/rules/loads.rs`.
 
 **Cost.** The log remembers a table's last 1,024 paid debts. A load that is repeated after more than that can still pay a namesake.
+
+**Tried.** At first such a load never paid. A tester found that a file which came back and was withdrawn again could then not be replaced by the same load. It now pays a debt of the very file that it replaced before.

@@ -230,7 +230,10 @@ impl TableData {
         let is_meant = |it: &&Debt| it.source == *source && it.answers_to(text);
         let paid = Vec::from_iter(replaced.iter().filter(is_meant));
         let why = match debts.iter().filter(is_meant).max_set_by_key(|it| !it.owed.is_empty())[..] {
-            _ if payer.has_paid && !paid.is_empty() => return Ok(Times::default()),
+            // A file that came back and was withdrawn again may be replaced by the same load.
+            ref open if payer.has_paid && paid.iter().any(|it| !matches!(open, [debt] if debt.sha256 == it.sha256)) => {
+                return Ok(Times::default());
+            }
             [] if !payer.is_new && !paid.is_empty() => return Ok(Times::default()),
             // It may have paid under an earlier version, which did not note that.
             [debt]

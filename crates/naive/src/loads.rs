@@ -144,12 +144,11 @@ impl Twin {
             let is_back = self.is_back(old) || old == file;
             let is_repeat = self.listed.contains_key(&file) && self.replaced.contains(&old);
             let has_paid = self.paid.iter().any(|it| it.0 == file) && self.replaced.contains(&old);
-            if old.loader != file.loader || !has_paid && if is_owed { is_back } else { !is_repeat } {
+            if old.loader != file.loader || if is_owed { is_back } else { !is_repeat && !has_paid } {
                 return;
-            } else if !has_paid {
-                self.paid.extend(self.debts.extract_if(.., |key, _| key.0 == old).map(|(key, _)| (file, key.1)));
-                self.replaced.insert(old);
             }
+            self.paid.extend(self.debts.extract_if(.., |key, _| key.0 == old).map(|(key, _)| (file, key.1)));
+            self.replaced.insert(old);
         }
         let was_withdrawn = !self.ever_loaded.insert(file);
         self.listed.entry(file).or_insert(was_withdrawn);

@@ -460,7 +460,13 @@ fn a_query_reads_a_window_of_a_gap_that_was_given_up() {
 
 #[test]
 fn known_issue_excusing_a_collectors_outage_makes_a_gap_between_its_loads_whole() {
-    let around = [0, 4].map(|it| receipt_of(Source::named("@c"), nth(it), &[]));
+    let around = [0, 4].map(|it| receipt_via(BOX, "@c", nth(it), &[]));
     let state = after(around.into_iter().chain([load(vec![loaded(1, &[1]), loaded(2, &[3])]), give_up_all("@c")]));
     assert!(whole(&state).contains(&2));
+}
+
+#[test]
+fn a_file_that_is_withdrawn_again_can_be_replaced_by_the_same_load() {
+    let round = [load(vec![loaded(1, &[1])]), withdraw_loaded(1, 1), replacing("1.csv", vec![loaded(2, &[1])])];
+    assert!(in_debt(&after([round.clone(), round].concat())).is_empty());
 }

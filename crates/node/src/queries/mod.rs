@@ -375,10 +375,6 @@ impl Node {
             Some(rows) => Some(format!("the results that it reads lack {rows} rows that came after them")),
             None => Some("the results that it reads may lack rows that came after them".into()),
         });
-        let given_up = self.view_given_up(&job.pin.given_up, &job.pin.given_up_without_box).join(", ");
-        notices.extend(
-            (!given_up.is_empty()).then(|| format!("readings of {given_up} were given up, so it may lack rows")),
-        );
         notices.extend(job.pin.written_off.map(|it| format!("window {it} lacks rows that were written off")));
         [notices, prepared.notices.clone()].concat()
     }
