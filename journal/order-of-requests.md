@@ -23,7 +23,7 @@ goes into the older condition, which covers the same deed.
 ## What it does not order
 
 - Requests about different things, such as a schedule and the table that it reads.
-- Loads among themselves. A load is overtaken by an operator's change, and overtakes nothing, or steady loads would starve the operator.
+- Loads among themselves. A load is overtaken by an operator's change, and neither it nor a stated time overtakes anything, or steady loads would starve the operator.
 - A write-off, which the leader carries out, a merge into a lookup table, and the steps of a restore.
 - A later request that the box answers without the log, such as the removal of a receiver that is not there.
 

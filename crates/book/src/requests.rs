@@ -88,9 +88,12 @@ impl Command {
         Some(Subject::Requests(topic, name.clone()))
     }
 
-    /// Loads may come in any order, and all the time.
+    /// Loads and the times that they state may come in any order, and all the time.
     fn holds_up_others(&self) -> bool {
-        !matches!(self, Self::Input(input::Command::Intake { intake: Intake::Load { .. }, .. }))
+        !matches!(
+            self,
+            Self::Input(input::Command::Intake { intake: Intake::Load { .. } | Intake::VouchForSpan { .. }, .. })
+        )
     }
 }
 

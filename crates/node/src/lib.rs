@@ -62,7 +62,7 @@ pub use output::OutputFile;
 pub use policy::{DesignKind, Policy};
 pub use queries::Answer;
 pub use snapshots::Snapshot;
-pub use xorcast_catalog::{Config as LogConfig, LogIdentity, Release, describe_conflicts};
+pub use xorcast_catalog::{Config as LogConfig, LogIdentity, Refusal, Release, describe_conflicts};
 pub use xorcast_ingest::{Delivery, Digests, FILES_AT_ONCE_MAX, Receipt, unread_columns_advice};
 pub use xorcast_spool::{FileKind, FileStatus, SpoolDisk};
 pub use xorcast_stream as stream;

@@ -72,6 +72,16 @@ fn a_request_whose_client_has_gone_does_nothing_after_any_later_one_on_its_subje
 }
 
 #[test]
+fn stated_times_come_in_any_order() {
+    let mut state = after([add(file(0, 1))]);
+    let (handed_out, rules) = (state.position(), state.rules());
+    for first in [2, 0] {
+        let vouch = intake(Intake::VouchForSpan { span: nth(first)..nth(first + 1), by: Stamp::default() });
+        state.apply(vouch.asked_at(handed_out, rules).unwrap()).unwrap();
+    }
+}
+
+#[test]
 fn two_requests_that_make_the_same_table_at_once_both_succeed() {
     let mut state = after([]);
     let request = create("new", false).as_of(state.position());

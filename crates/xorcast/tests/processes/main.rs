@@ -31,6 +31,7 @@ mod schedules;
 mod several_machines;
 mod shared_keys;
 mod shares;
+mod side_by_side;
 mod spool;
 mod sql;
 mod staleness;
