@@ -32,6 +32,8 @@ const AVOIDED_WATCHED_MAX: usize = 32;
 /// What is known of the boxes right now. It decides only how long the stage takes.
 pub trait Peers {
     fn is_up(&self, node: NodeId) -> bool;
+    /// It seems down with all of its segment, which may yet be back in a moment. Its tasks and keys stay where they are.
+    fn may_have_stalled(&self, node: NodeId) -> bool;
     /// As far as pings show, which go only to the boxes that are [watched](Action::Watch).
     fn keeps_pace(&self, node: NodeId) -> bool;
     /// It has lately been late, so work should go to others.
@@ -223,14 +225,16 @@ impl Machine {
 
     /// Moves work off boxes that are down, and hedges that of boxes that lag.
     fn check_tasks(&mut self, now: Duration, peers: &impl Peers) -> Outcome<()> {
-        let lost: Vec<_> = self.ledger.running().map(|task| task.id).filter(|task| !peers.is_up(task.node)).collect();
+        let mut down = BTreeSet::from_iter(self.ledger.running().map(|it| it.id.node).filter(|&it| !peers.is_up(it)));
+        let stalled = BTreeSet::from_iter(down.extract_if(.., |&node| peers.may_have_stalled(node)));
+        let lost: Vec<_> = self.ledger.running().map(|task| task.id).filter(|task| down.contains(&task.node)).collect();
         self.note_moved("down", lost.iter().map(|task| task.node).collect(), lost.len());
         for task in lost {
             self.fail(task, Failure::of_box("boxes keep going down"))?;
         }
         let idle = self.idle_cells();
         let late: BTreeSet<_> = (self.ledger.running())
-            .filter(|task| !task.is_hedged)
+            .filter(|task| !task.is_hedged && !stalled.contains(&task.id.node))
             .filter(|task| {
                 self.pace.is_late(task, idle[usize::from(task.cell)], || self.ledger.hedges(task.id), now, peers)
             })

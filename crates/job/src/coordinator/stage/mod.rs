@@ -182,7 +182,9 @@ impl Driver<'_, '_> {
             }
             Action::Probe(task) => {
                 let probe = self.ask(task.node, Close { wave: self.settings.wave_id(task.wave), lagging: 0 });
-                self.calls.push(probe.map(move |it| Event::Probed { task, exists: it.unwrap_or(false) }).boxed());
+                let link = self.worker.env.link.clone();
+                let exists = move |answer: Outcome<bool>| answer.unwrap_or_else(|_| link.may_have_stalled(task.node));
+                self.calls.push(probe.map(move |it| Event::Probed { task, exists: exists(it) }).boxed());
             }
             Action::Cancel(task) => self.worker.spawn(self.ask(task.node, Cancel(self.settings.wave_id(task.wave)))),
             Action::Store { part, node, ranges } => {
@@ -214,6 +216,10 @@ impl Peers for Link {
         self.is_up(node)
     }
 
+    fn may_have_stalled(&self, node: NodeId) -> bool {
+        self.may_have_stalled(node)
+    }
+
     fn keeps_pace(&self, node: NodeId) -> bool {
         self.keeps_pace(node)
     }
@@ -241,8 +247,13 @@ impl Peers for Link {
 
 /// Asks each of the members in turn, until one has ended the wave.
 async fn end_wave(link: &Link, delegates: Vec<NodeId>, end: &EndWave) -> Drained {
-    for delegate in delegates.into_iter().filter(|&node| link.is_up(node)) {
-        if let Ok(drained) = call(link, delegate, Class::Control, end).await {
+    for delegate in delegates {
+        while link.may_have_stalled(delegate) {
+            tokio::time::sleep(TICK).await;
+        }
+        if link.is_up(delegate)
+            && let Ok(drained) = call(link, delegate, Class::Control, end).await
+        {
             return drained;
         }
     }

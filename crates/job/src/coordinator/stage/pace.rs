@@ -101,7 +101,7 @@ impl Pace {
     pub fn due_probes(&mut self, now: Duration, peers: &impl Peers) -> Vec<TaskId> {
         let mut due = Vec::new();
         for (&id, task) in &mut self.running {
-            let Some(closed_at) = self.waves[&id.wave].closed_at else { continue };
+            let Some(closed_at) = self.waves[&id.wave].closed_at.filter(|_| peers.is_up(id.node)) else { continue };
             // A box can be back before anyone has found it down.
             let incarnation = peers.incarnation(id.node);
             if incarnation != task.incarnation || now - closed_at.max(task.probed_at) >= PROBE_INTERVAL {

@@ -21,6 +21,7 @@ const BUCKET_BYTES: u64 = 30_000;
 struct Boxes {
     is_budget_spent: bool,
     down: BTreeSet<NodeId>,
+    may_all_have_stalled: bool,
     avoided: BTreeSet<NodeId>,
     stalling: BTreeSet<NodeId>,
     watched: BTreeSet<NodeId>,
@@ -30,6 +31,10 @@ struct Boxes {
 impl Peers for Boxes {
     fn is_up(&self, node: NodeId) -> bool {
         !self.down.contains(&node)
+    }
+
+    fn may_have_stalled(&self, node: NodeId) -> bool {
+        self.may_all_have_stalled && !self.is_up(node)
     }
 
     fn keeps_pace(&self, node: NodeId) -> bool {
@@ -206,6 +211,16 @@ fn the_task_of_a_box_that_is_down_moves_at_the_next_tick() {
     rig.boxes.down.insert(NodeId(3));
     let calls = rig.tick_at(1);
     rig.heir(&calls, task(0, 3));
+}
+
+#[test]
+fn a_segment_that_seems_down_for_a_moment_keeps_its_tasks() {
+    let mut rig = Rig::shuffled();
+    (rig.boxes.down, rig.boxes.may_all_have_stalled) = ((0..BOXES).map(NodeId).collect(), true);
+    assert!(rig.tick_at(1).is_empty() && rig.tick_at(3_000).is_empty());
+    rig.boxes.down.clear();
+    rig.finish_all_but(7);
+    assert!(rig.finish(task(0, 7)).is_empty() && rig.machine.is_done());
 }
 
 #[test]

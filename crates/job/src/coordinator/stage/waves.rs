@@ -106,9 +106,13 @@ impl Machine {
 
     pub(super) fn begin_waves(&mut self, peers: &impl Peers) -> Outcome<()> {
         let usable = self.usable(peers);
-        let (able, unable): (Vec<_>, Vec<_>) =
+        let (able, mut unable): (Vec<_>, Vec<_>) =
             (0..self.cells.len() as u16).partition(|&cell| usable[usize::from(cell)] != 0);
-        if able.is_empty() {
+        let has_stalled = |it: &CellOutline| it.members_where(|node| peers.may_have_stalled(node)) != 0;
+        unable.retain(|&cell| !has_stalled(&self.cells[usize::from(cell)].outline));
+        if able.is_empty() && unable.len() < self.cells.len() {
+            return Ok(());
+        } else if able.is_empty() {
             let members = self.cells.iter().flat_map(|cell| cell.outline.cell.members.clone());
             return Err(no_reducers(members.collect(), None));
         }
