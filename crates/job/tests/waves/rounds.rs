@@ -341,6 +341,21 @@ async fn a_revision_deals_the_keys_again_if_its_first_job_had_missed_most_segmen
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_job_deals_the_keys_again_after_any_number_of_rounds_if_they_have_missed_most_of_its_input() {
+    let mut open = Open::start(Setup { rows_per_box: 0, ..WIDE }, "group").await;
+    let keys_of = |segment: u32| Vec::from_iter((0..60).map(|key| key * 5 + segment));
+    open.cluster.objects.clear();
+    for _ in 0..3 {
+        open.deliver_keys(0..6, &keys_of(0)).await;
+        open.round().await;
+    }
+    open.rows_per_file = 20_000;
+    open.deliver_keys(6..12, &keys_of(1)).await;
+    let stats = open.job().await;
+    assert!(counted(&stats, "cross_segment") < 6 * 20_000 * 12 / 10, "{stats:#?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_layer_that_is_too_sparse_for_xor_is_taken_from_what_was_overheard() {
     for (rows_per_file, has_wave) in [(300, false), (400, true)] {
         let mut open = Open { rows_per_file, ..Open::start(SETUP, "group").await };

@@ -65,6 +65,20 @@ async fn a_new_coordinator_and_new_delegates_find_the_results_in_the_cells() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn results_that_a_cell_keeps_losing_come_from_the_ordinary_stage() {
+    const FETCH_AND_PULL_BUNDLE: [u8; 2] = [114, 116];
+    let mut open = Open::thin("group").await;
+    for host in &open.cluster.boxes {
+        for service in FETCH_AND_PULL_BUNDLE.map(xorcast_net::Service) {
+            host.link.serve(service, |_, _| std::future::ready(bytes::Bytes::new()));
+        }
+    }
+    let spec = open.spec();
+    let stats = open.cluster.check(0, "group", spec).await;
+    assert!(counted(&stats, "waves") > 0, "{stats:#?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn results_that_a_whole_cell_has_lost_are_reduced_again() {
     let mut open = Open::thin("group").await;
     for node in 6..12 {

@@ -63,14 +63,10 @@ impl Run<'_> {
         let has_few_origins = |it: &LedStage| {
             let (rounds, missed) =
                 (it.standing.notes.lock().rounds, founding::missed_bytes(&it.standing.charter, sources));
-            match self.is_round {
-                true => {
-                    stage.series.origins >= 2 * it.standing.charter.origins
-                        || rounds <= 1 && !stage.series.is_hurried && missed > 0
-                }
-                // A revision would send a whole backlog to the few segments that its first job had.
-                false => rounds == 0 && 2 * missed > sources.bytes(),
-            }
+            // Most of the input would cross to other segments, uncoded. That costs more than all that has been done so far.
+            let is_outgrown = 2 * missed > sources.bytes();
+            let is_early = rounds <= 1 && !stage.series.is_hurried && missed > 0;
+            is_outgrown || self.is_round && (is_early || stage.series.origins >= 2 * it.standing.charter.origins)
         };
         let is_fit = |it: &&Arc<LedStage>| it.standing.charter.standing.key == key && !has_few_origins(it);
         if let Some(fit) = known.as_ref().filter(is_fit) {
@@ -215,7 +211,8 @@ impl Run<'_> {
         if !may_go_on || !is_exact_cover(bundles.iter().flat_map(|it| &it.ranges).copied().collect()) {
             return Ok(None);
         }
-        Ok(Some(self.fetch_bundles(&bundles).await?.into_iter().map(|(_, kept)| kept).collect()))
+        let fetched = self.fetch_bundles(&bundles).await?;
+        Ok((fetched.len() == bundles.len()).then(|| fetched.into_iter().map(|(_, kept)| kept).collect()))
     }
 
     /// `None` if no segment can speak for some of the input.

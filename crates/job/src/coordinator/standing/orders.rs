@@ -24,6 +24,8 @@ use crate::protocol::*;
 
 /// With more new input for each box, slow pings alone decide nothing.
 const PINGED_BYTES_MAX: u64 = 3 << 20;
+/// Nor if it fills a segment for longer, as a backlog does. The queue then makes sound boxes seem late.
+const PINGED_AIRTIME_MAX: Duration = Duration::from_secs(5);
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What the segments are to do with the input.
@@ -220,7 +222,8 @@ impl Run<'_> {
         let firsts = || works.iter().filter_map(|it| grid.nodes_on(it.segment).next());
         [self.job.key, standing.id].into_iter().for_each(|key| self.worker.registry.touch(key, firsts()));
         let (new, is_new) = (sources.beyond(led).0, led.is_new.load(Relaxed));
-        let is_small = led.told.lock().is_empty() && !is_new || new.bytes_per_box_max(link) <= PINGED_BYTES_MAX;
+        let is_little = new.bytes_per_box_max(link) <= PINGED_BYTES_MAX && new.airtime_max(link) <= PINGED_AIRTIME_MAX;
+        let is_small = led.told.lock().is_empty() && !is_new || is_little;
         let task = Task {
             charter: standing.id,
             plan: call.borrower.as_ref().map_or(standing.charter.standing.key, |it| it.key),

@@ -1,6 +1,7 @@
 //! Which segment speaks for which of a stage's input.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::future::join_all;
 use xorcast_model::SegmentId;
@@ -56,6 +57,15 @@ impl Sources {
     pub fn bytes_per_box_max(&self, link: &Link) -> u64 {
         let per_box = |(&segment, entries)| bytes_of(entries) / link.grid().nodes_on(segment).count().max(1) as u64;
         self.0.iter().map(per_box).max().unwrap_or(0)
+    }
+
+    /// On the segment that needs longest for its own.
+    pub fn airtime_max(&self, link: &Link) -> Duration {
+        self.0
+            .iter()
+            .map(|(&segment, entries)| link.airtime(Some(segment), bytes_of(entries)))
+            .max()
+            .unwrap_or_default()
     }
 
     /// Of each segment, the objects that it has not been told of, and how many it has been told of that are not here.

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use tokio::time::Instant;
 use xorcast_model::engine::{Plan, StageInfo, Token, TokenRange};
-use xorcast_model::{JobError, NodeId, wire};
+use xorcast_model::{NodeId, wire};
 use xorcast_net::Class;
 
 use crate::attempts::{Attempt, Finish, Race, delegation};
@@ -64,22 +64,23 @@ impl Run<'_> {
         self.env.cpu.planning(move || plan.writer_after(&info)).await
     }
 
+    /// Those that their cells have lost are left out. To ask for them again might only have them evict each other again.
     pub(super) async fn fetch_bundles(&self, bundles: &[Located]) -> Outcome<Vec<(Vec<TokenRange>, Kept)>> {
         let fetch = async |located: &Located| {
-            let lost = || JobError::Unavailable { reason: "a cell's results are lost".to_owned(), nodes: Vec::new() };
             let content = match located.content.clone() {
                 None => fetch_bundle(&self.env.link, located.summary.id, self.holders(located)).await,
                 content => content,
             };
-            let (content, scratch) = (content.ok_or_else(|| Failure::Job(lost()))?, self.scratch.clone());
+            let (Some(content), scratch) = (content, self.scratch.clone()) else { return Ok(None) };
             let keep = move || {
                 let slots =
                     wire::decode_compressed::<Bundle>(&content)?.into_values().flat_map(SlotResults::into_values);
                 prepare::keep(TaskOutput::Inline(slots.flatten().collect()), &scratch)
             };
-            Ok((located.ranges.clone(), self.env.cpu.brief(keep).await?))
+            Ok(Some((located.ranges.clone(), self.env.cpu.brief(keep).await?)))
         };
-        stream::iter(bundles.iter().map(fetch).collect_vec()).buffered(FETCHES_AT_ONCE).try_collect().await
+        let fetched = stream::iter(bundles.iter().map(fetch).collect_vec()).buffered(FETCHES_AT_ONCE);
+        fetched.try_filter_map(|it| std::future::ready(Ok(it))).try_collect().await
     }
 
     fn holders(&self, located: &Located) -> Vec<NodeId> {
