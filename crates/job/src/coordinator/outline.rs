@@ -10,6 +10,7 @@ use xorcast_net::Link;
 
 use crate::Env;
 use crate::batches::{CellOutline, Dealing};
+use crate::contents::Contents;
 use crate::protocol::{Entry, Manifest, Side, StageSpec, StandingSpec, manifest_label};
 
 #[derive(Clone)]
@@ -85,7 +86,11 @@ pub fn outline(
         CellOutline { is_shunned: is_on(link, &cell, work.shunned), cell, dealing, kept, input_bytes }
     };
     let cells = by_cell.into_iter().map(outline).collect();
+    let sides = Vec::from_iter(work.sides.iter().map(Side::digest));
+    let contents: Contents = inputs.iter().map(Entry::contents).sum();
+    let plan = (STAGE_SEMANTICS, env.engine.zone_rules(), work.query, work.lender, work.info);
     let spec = StageSpec {
+        work: Digest::of(&wire::encode(&(work.job, plan, sides, contents, standing))),
         semantics: STAGE_SEMANTICS,
         zone_rules: env.engine.zone_rules().map(str::to_owned),
         job: work.job,

@@ -100,6 +100,8 @@ pub struct StageSpec {
     pub sides: Vec<Side>,
     #[serde(with = "crate::batches::in_columns")]
     pub cells: Vec<CellOutline>,
+    /// Names all that decides its tasks' results, and not who holds the input. Stages with one name share those results.
+    pub work: Digest,
     /// Of all cells' manifests.
     pub input: Digest,
     /// See [`crate::JobSpec::shunned`].

@@ -322,10 +322,14 @@ impl Shared {
             stage.spawn(self.clone().drop_when_idle(named.key));
             return Ok(stage);
         }
-        let stage = Arc::new(stage);
-        // The others are asked about only if they may be a job's leftovers.
-        let others: Vec<_> =
-            self.stages.lock().values().filter(|it| it.spec.standing.is_none()).map(|it| it.key).collect();
+        let twin = self.stages.lock().values().find(|it| it.is_twin_of(&stage)).cloned();
+        let stage = Arc::new(match twin {
+            Some(twin) => stage.sharing_results_of(&twin),
+            None => stage,
+        });
+        // The others are asked about only if they may be a job's leftovers. A twin goes once its tasks have had their time.
+        let may_be_left_over = |it: &&Arc<StageState>| it.spec.standing.is_none() && !it.is_twin_of(&stage);
+        let others: Vec<_> = self.stages.lock().values().filter(may_be_left_over).map(|it| it.key).collect();
         self.stages.lock().insert(named.key, stage.clone());
         self.drop_stages(|earlier| stage.supersedes(earlier));
         stage.spawn(self.clone().hold_lease(stage.clone()));

@@ -20,7 +20,7 @@ const LARGE_PAGE_INPUT_BYTES_MAX: u64 = 4 << 20;
 const PAGE_INPUT_BYTES_MAX: u64 = 256 << 20;
 /// One unit of input may give any amount of output.
 const REPLY_BYTES_MAX: usize = xorcast_net::MESSAGE_BYTES_MAX / 2;
-const EARLIER_TASKS_WAIT_MAX: Duration = Duration::from_secs(3);
+const EARLIER_TASKS_GRACE: Duration = Duration::from_secs(3);
 
 /// Maps and counts this box's share of the batches. It maps the others that it holds while the first wave is planned.
 pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared> {
@@ -52,16 +52,25 @@ pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared>
         ahead.map_batches(cell, &rest).await
     });
     let census = told.await.map_err(|_| Failure::of_box("the stage has ended"))??;
-    // An earlier coordinator's tasks have had their airtime, so let them finish and be adopted.
-    let settling = async {
-        worker.waves.close_all(stage.key).await;
-        stage.working.write().await
-    };
-    drop(timeout(EARLIER_TASKS_WAIT_MAX, settling).await);
+    settle_earlier_tasks(&worker, &stage).await;
     let is_news = |result: &&TaskResult| request.known_results.binary_search(&result.ranges[0].first).is_err();
     let finished = stage.finished.lock().iter().filter(is_news).cloned().collect();
     let census = if request.knows_census { Census::default() } else { census };
     Ok(Prepared { ready: 1 << member, census, counted_bytes: input_bytes, finished, excuse: None })
+}
+
+/// An earlier coordinator's tasks have had airtime, and new ones would share the air with them. So they get the time that their
+/// rows need, and are adopted.
+async fn settle_earlier_tasks(worker: &Shared, stage: &StageState) {
+    let twins = Vec::from_iter(worker.stages.lock().values().filter(|it| it.is_twin_of(stage)).map(|it| it.key));
+    let (link, keys) = (&worker.env.link, [&twins[..], &[stage.key]].concat());
+    let wait = EARLIER_TASKS_GRACE + link.airtime(link.grid().segment_of(link.id()), worker.waves.task_bytes(&keys));
+    let settling = async {
+        worker.waves.close_all(&keys).await;
+        stage.working.write().await
+    };
+    drop(timeout(wait, settling).await);
+    worker.drop_stages(|it| twins.contains(&it.key));
 }
 
 async fn count(stage: &StageState, cell: u16, batches: &[u32]) -> Outcome<Census> {

@@ -39,7 +39,7 @@ pub struct StageState {
     /// The finished results that are not stored yet.
     pub held: Arc<Mutex<BTreeMap<Vec<TokenRange>, Results>>>,
     /// Each task holds this for reading until it has its result.
-    pub working: RwLock<()>,
+    pub working: Arc<RwLock<()>>,
     pub pulls: PullWindow,
     /// The waves that this box began as their delegate, until the coordinator asks how they ended.
     pub endings: Mutex<BTreeMap<WaveId, oneshot::Receiver<Outcome<Drained>>>>,
@@ -90,6 +90,11 @@ impl Progress {
             cells,
             wanted,
         }
+    }
+
+    /// Those that need nothing more of it.
+    pub fn settled_results(&self) -> Vec<TaskResult> {
+        self.finished.lock().iter().filter(|it| !matches!(it.output, TaskOutput::Held(_))).cloned().collect()
     }
 
     pub fn has_sides(&self) -> bool {
@@ -144,7 +149,7 @@ impl StageState {
             stop,
             finished,
             held,
-            working: RwLock::default(),
+            working: Arc::default(),
             pulls: PullWindow::new(),
             endings: Mutex::default(),
             imports: Imports::default(),
@@ -163,6 +168,16 @@ impl StageState {
 
     pub fn planned_by(self, planner: Arc<Self>) -> Self {
         Self { planner: Some(planner), ..self }
+    }
+
+    /// The same work, cut otherwise since boxes have lost copies or repair has moved some.
+    pub fn is_twin_of(&self, other: &Self) -> bool {
+        self.key != other.key && self.spec.work == other.spec.work && self.spec.standing.is_none()
+    }
+
+    /// The twin's results count as its own, also those that are still to come.
+    pub fn sharing_results_of(self, twin: &Self) -> Self {
+        Self { finished: twin.finished.clone(), held: twin.held.clone(), working: twin.working.clone(), ..self }
     }
 
     /// `None` if it has been stopped before.

@@ -18,7 +18,7 @@ use xorcast_model::{Digest, MemoryBudget, Scratch};
 
 use super::spawn_until;
 use super::stage::{Progress, StageState};
-use crate::protocol::{Failure, Outcome, StageSpec, TaskOutput};
+use crate::protocol::{Failure, Outcome, StageSpec};
 
 /// Suspended jobs hold at most this share of the box's budget, and as much again beside it.
 const BUDGET_DIVISOR: usize = 8;
@@ -61,13 +61,8 @@ impl Suspensions {
             // The stage was resumed with that progress, and shares it.
             return;
         }
-        let progress = if is_small {
-            progress
-        } else {
-            let mut finished = stage.finished.lock().clone();
-            finished.retain(|result| !matches!(result.output, TaskOutput::Held(_)));
-            Progress::new(&stage.spec, &self.frugal, finished)
-        };
+        let progress =
+            if is_small { progress } else { Progress::new(&stage.spec, &self.frugal, progress.settled_results()) };
         let token = self.stop.child_token();
         let kept = (token.clone(), token.drop_guard());
         let spec = stage.spec.clone();
@@ -113,8 +108,8 @@ impl Suspensions {
         match by_job.get(&spec.job) {
             Some(suspended) if suspended.stage == stage => suspended.progress.clone(),
             _ => {
-                by_job.remove(&spec.job);
-                Progress::new(spec, &self.ordinary, Vec::new())
+                let twin = by_job.remove(&spec.job).filter(|it| it.spec.work == spec.work);
+                Progress::new(spec, &self.ordinary, twin.map(|it| it.progress.settled_results()).unwrap_or_default())
             }
         }
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{try_join, try_join_all};
 use futures::stream::FuturesUnordered;
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedRwLockReadGuard, oneshot};
 use tokio::time::{Instant, timeout};
 use xorcast_coding::Gap;
 use xorcast_model::engine::TokenRange;
@@ -44,10 +44,11 @@ pub async fn run(
     member: u8,
     delegate: Option<NodeId>,
     received: oneshot::Receiver<Received>,
+    working: OwnedRwLockReadGuard<()>,
 ) {
     let Some(task) = order.tasks.iter().find(|task| task.member == member) else { return };
     let outcome = async {
-        let (began, _working) = (Instant::now(), stage.working.read().await);
+        let (began, _working) = (Instant::now(), working);
         let (wanted, mut traffic) = (Wanted::of(order, task), TaskTraffic::default());
         let decode = async |lacking, traffic: &mut TaskTraffic| {
             if !task.is_scheduled {

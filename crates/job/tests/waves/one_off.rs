@@ -203,6 +203,51 @@ async fn a_new_coordinator_keeps_the_finished_work() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_coordinator_keeps_the_finished_work_though_the_input_is_held_otherwise() {
+    let mut cluster = Cluster::start(SMALL).await;
+    tokio::select! {
+        _ = cluster.run("group") => panic!("the job ends before its output is stored"),
+        () = cluster.reach("group", Phase::Output) => cluster.kill(0),
+    }
+    cluster.objects[3].placement.keepers.retain(|it| it.node.0 != 0);
+    let stats = cluster.run_from(9, "group", Shuffle::Coded).await;
+    assert!(stats.counts["tasks_adopted"] > stats.counts["tasks"], "{stats:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn coordinators_that_last_less_than_a_wave_shuffle_nothing_twice() {
+    let mut shuffled = Vec::new();
+    for term in [120, 5].map(Duration::from_secs) {
+        let cluster = Cluster::start(Setup { bits_per_second: 2_000_000, ..SMALL }).await;
+        for coordinator in 0..8 {
+            if tokio::time::timeout(term, cluster.run_from(coordinator, "group", Shuffle::Plain)).await.is_ok() {
+                let sent = cluster.network.traffic(SegmentId(0)).by_class;
+                shuffled.push((coordinator, sent.plain + sent.coded));
+                break;
+            }
+        }
+    }
+    assert!(matches!(shuffled[..], [(0, once), (2.., again)] if again < once * 5 / 4), "{shuffled:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_blink_of_a_segment_moves_none_of_its_tasks() {
+    let cluster = Cluster::start(Setup { bits_per_second: 5_000_000, ..SMALL }).await;
+    let blink = async {
+        cluster.reach("group", Phase::Shuffle).await;
+        sleep(Duration::from_secs(1)).await;
+        cluster.network.set_uplink_loss(SegmentId(1), 1.0);
+        while !cluster.boxes[0].link.is_dark(SegmentId(1)) {
+            sleep(Duration::from_millis(10)).await;
+        }
+        sleep(Duration::from_millis(200)).await;
+        cluster.network.set_uplink_loss(SegmentId(1), 0.0);
+    };
+    let (stats, ()) = tokio::join!(cluster.run_from(0, "group", Shuffle::Plain), blink);
+    assert!(stats.counts.get("tasks_moved").is_none_or(|&it| it == 0), "{stats:#?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_large_output_stays_off_the_air_until_the_shuffle_is_over() {
     let cluster = Cluster::start(SMALL).await;
     let output_airtime = || cluster.network.traffic(SegmentId(0)).by_class.output;

@@ -122,7 +122,7 @@ async fn update(worker: &Arc<Shared>, standing: &Standing, request: &Update) -> 
 async fn see_waves_out(worker: &Shared, standing: &Standing) {
     let stages = Vec::from_iter(worker.stages.lock().values().filter(|it| it.charter() == Some(standing.id)).cloned());
     let see_out = async |stage: &Arc<StageState>| {
-        worker.waves.close_all(stage.key).await;
+        worker.waves.close_all(&[stage.key]).await;
         drop(stage.working.write().await);
     };
     join_all(stages.iter().map(see_out)).await;

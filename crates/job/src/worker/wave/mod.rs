@@ -105,8 +105,7 @@ impl Waves {
     }
 
     /// Closes a stage's waves for a new coordinator, in case their delegates were lost with the old one.
-    pub async fn close_all(&self, stage: Digest) {
-        let waves: Vec<_> = self.0.lock().values().filter(|wave| wave.order.stage.key == stage).cloned().collect();
+    pub async fn close_all(&self, stages: &[Digest]) {
         let see_out = |wave: Arc<Wave>| async move {
             if wave.step().is_some() {
                 wave.until(State::sends_no_more).await;
@@ -114,7 +113,16 @@ impl Waves {
             }
             wave.close();
         };
-        join_all(waves.into_iter().map(see_out)).await;
+        join_all(self.of(stages).into_iter().map(see_out)).await;
+    }
+
+    /// Of all members' tasks, in the waves in which this box still has work.
+    pub fn task_bytes(&self, stages: &[Digest]) -> u64 {
+        self.of(stages).iter().flat_map(|wave| &wave.order.tasks).map(|task| task.bytes).sum()
+    }
+
+    fn of(&self, stages: &[Digest]) -> Vec<Arc<Wave>> {
+        self.0.lock().values().filter(|wave| stages.contains(&wave.order.stage.key)).cloned().collect()
     }
 
     pub fn cancel_task(&self, id: WaveId) {
@@ -217,6 +225,7 @@ pub async fn open(worker: Arc<Shared>, delegate: NodeId, order: WaveOrder) -> Ou
                 standing::rows::take_from_wave(&worker, &stage, &wave.order, member, received).await;
                 return;
             }
+            let working = stage.working.clone().read_owned().await;
             let is_wide = imports::pay_for_wave(&stage, &wave.order);
             if is_wide {
                 // The delegate closes the wave only after its imports.
@@ -225,7 +234,7 @@ pub async fn open(worker: Arc<Shared>, delegate: NodeId, order: WaveOrder) -> Ou
                 // Its pulls would otherwise take airtime from the wave before.
                 wave.until(State::has_had_its_turn).await;
             }
-            task::run(&worker, &stage, &wave.order, member, is_wide.then_some(delegate), received).await;
+            task::run(&worker, &stage, &wave.order, member, is_wide.then_some(delegate), received, working).await;
         };
         try_join(exchanging, Abortable::new(task, abortion).map(Ok)).await
     });
