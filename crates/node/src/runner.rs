@@ -66,8 +66,10 @@ async fn run_jobs(node: &Node, mut lead: Leadership) {
             for queued in queue(state, now_unix_ms, career) {
                 let Queued { job, place, is_pressing, is_admitted, .. } = queued;
                 let key = key_of(job);
-                // A job that has been outranked since it began must get off the first schedule's threads.
-                if place > 0 && started.get(&key).is_some_and(|it| !it.is_background) {
+                // A job that has been outranked since it began must get off the first schedule's threads. So must one that its
+                // own schedule has left behind, or each close would throw its work away.
+                let is_outranked = |it: &Started| place > 0 || is_admitted && !is_pressing && *it.is_suspended.borrow();
+                if has_schedules && started.get(&key).is_some_and(|it| !it.is_background && is_outranked(it)) {
                     started.remove(&key);
                 } else if let Some(it) = started.get(&key) {
                     it.is_suspended.send_if_modified(|it| std::mem::replace(it, !is_admitted) == is_admitted);

@@ -97,6 +97,32 @@ async fn nothing_starves_behind_a_schedule_that_is_slower_than_its_windows() {
     }
 }
 
+/// Each step of the first window's job takes 12 s, and those of the windows that follow every 5 s take none.
+#[tokio::test(start_paused = true)]
+async fn a_job_that_is_longer_than_a_window_ends_behind_its_own_schedule() {
+    let site = Site::small().await;
+    site.nodes[0].create_table("test", "fast 5".into()).await.unwrap();
+    let nth = |index: i64| Window { start_unix_s: CLOSE_UNIX_MS / 1000 + 5 * index };
+    for index in 0..60 {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, xorcast_toy::file(&[(1, index as u64)])).unwrap();
+        let delivery = Delivery { name: "a".into(), path: file.path().into(), content: None };
+        site.nodes[1].ingest("test", "fast", Some(nth(index)), vec![delivery]).await.unwrap();
+    }
+    site.set("s", "sort fast", 1, None).await;
+    let lead = site.nodes.iter().find_map(|it| it.catalog.leading()).unwrap();
+    let cost =
+        |seconds| site.cpus.iter().for_each(|it| it.set_simulated_costs(Duration::ZERO, Duration::from_secs(seconds)));
+    // Only one job runs at a time, so the cost can follow it.
+    let first = format!("s@{}", nth(0));
+    for _ in 0..250_000 {
+        let is_alone = |state: &xorcast_catalog::State| state.running_jobs().map(|it| &it.id).eq([&first]);
+        cost(if lead.state(is_alone) { 12 } else { 0 });
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    assert_eq!(site.ended(&first, 0).await.state, JobState::Committed);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_setting_that_loses_a_race_with_another_is_not_confirmed() {
     let site = Site::small().await;
