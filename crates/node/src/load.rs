@@ -166,7 +166,7 @@ impl Node {
             now_unix_s: self.grid_unix_ms().await? / 1000,
             check_is_unchanged,
         };
-        let (mut notes, _hold) = (pushed.examine(ingester, table, None).await?, self.vault.hold_puts());
+        let (mut notes, hold) = (pushed.examine(ingester, table, None).await?, self.vault.hold_puts());
         let (mut pass, _, _turn) = file.store_in_turn(&Delivery { content: Some(sha256), ..delivery.clone() }).await?;
         // Folders that give its rows nothing must not hide that it is a copy.
         let (keys, bytes) = (&notes.folder_keys, pass.tally.unpacked.unwrap_or(own.sha256));
@@ -188,7 +188,7 @@ impl Node {
         let entries = file.prepare(&file.name, digests, &notes, pass).await?;
         self.keep_staged(
             (key.into(), who.into()),
-            Staged { since: Instant::now(), table: table.clone(), entries, _hold },
+            Staged { since: Instant::now(), table: table.clone(), entries, _hold: hold.resting() },
         );
         Ok(Listed { rows, set_aside_rows, delivered: Default::default() }.acknowledge(file.name.clone(), notes))
     }

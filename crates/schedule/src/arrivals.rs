@@ -202,6 +202,8 @@ mod tests {
         for node in (1..=owing).filter(|_| are_silent) {
             network.intercept(NodeId(node), |_, _| Arc::new(|_, _| Box::pin(std::future::pending())));
         }
+        // As after a load that has failed.
+        let _staged = boxes[1].0.hold_puts().resting();
         let mut holds = Some(Vec::from_iter(boxes.iter().map(|it| it.0.hold_puts())));
         let (window, mut arrivals) = (Window::EARLIEST, Arrivals::default());
         for now in (0..LIMIT_MS).step_by(100) {

@@ -26,6 +26,8 @@ pub struct Holds(Arc<Mutex<State>>);
 struct State {
     last_hold: u64,
     open: BTreeSet<u64>,
+    /// Those of them whose input is not on its way.
+    resting: BTreeSet<u64>,
     /// With the last hold that had begun when each put did, and the time of the oldest word that a keeper may have given.
     puts: BTreeMap<ObjectId, (u64, Instant)>,
 }
@@ -34,10 +36,19 @@ struct State {
 #[must_use]
 pub struct Hold(Holds, u64);
 
+impl Hold {
+    /// Its input now waits for a client, who may never come. So no window waits for it.
+    pub fn resting(self) -> Self {
+        self.0.0.lock().resting.insert(self.1);
+        self
+    }
+}
+
 impl Drop for Hold {
     fn drop(&mut self) {
         let state = &mut *self.0.0.lock();
         state.open.remove(&self.1);
+        state.resting.remove(&self.1);
         let oldest = state.open.first().copied().unwrap_or(u64::MAX);
         state.puts.retain(|_, &mut (last_hold, _)| last_hold >= oldest);
     }
@@ -48,7 +59,12 @@ impl Holds {
         let holds = self.clone();
         serve_typed(link, HELD, move |()| future::ready(Vec::from_iter(holds.0.lock().puts.keys().copied())));
         let holds = self.clone();
-        serve_typed(link, HAS_HOLDS, move |()| future::ready(!holds.0.lock().open.is_empty()));
+        serve_typed(link, HAS_HOLDS, move |()| future::ready(holds.has_input_on_its_way()));
+    }
+
+    fn has_input_on_its_way(&self) -> bool {
+        let state = self.0.lock();
+        state.open.len() > state.resting.len()
     }
 
     pub fn note_put(&self, id: ObjectId) {
