@@ -7,6 +7,19 @@ describes the program as it was then. The [manual](../README.md#manual) describe
 A file has the name of the tester's script, if there was one, and gives any other names under which the bug was found. All testers and second readers were models.
 Files and tests under `crates/catalog` that have `state` in their path are those of release 0.5.0 (d9780e5).
 
+## Stated all-clears, and bounded work
+
+| Entry | Finding |
+|---|---|
+| [Where the time goes](where-the-time-goes.md) | On 2,000 boxes the machines mostly wait: for the log, and for starved segments |
+| [A stated all-clear](stated-all-clear.md) | One rule clears a key, by options and results alone |
+| [Kept boards](kept-boards.md) | Every box keeps what the log lacks of the warnings, and hands it in |
+| [Reading back](read-back.md) | A receiver is up to date only once it has been read, and its clock is not trusted |
+| [Long histories](long-histories.md) | Each result is compared once, and an entry has an allowance |
+| [Unlisted files](unlisted-files.md) | A late answer repeats the question, and never the work |
+| [The order of requests](order-of-requests.md) | A stale copy of a command cannot undo a later one |
+| [Checked files](checked-files.md) | Every read of a file without checksums of its own is checked |
+
 ## Cells that compute, and warnings
 
 | Entry | Finding |
