@@ -96,7 +96,12 @@ impl Taken {
         messages.iter().for_each(|message| message_rows("t", &message.clone().into(), self.csv, &mut keep).unwrap());
         self.write(WriteFormat::Json, json.join("\n"));
         self.write(line_format(), lines.join("\n"));
-        json.len() + lines.iter().filter(|it| measurements(it.as_bytes()).unwrap().contains_key("t")).count()
+        // The box counts these itself, beside those that the table refuses.
+        let garbled = xorcast_table::garbled_lines(lines.join("\n").as_bytes(), &["t".into()]);
+        self.bad_rows += garbled;
+        json.len()
+            + garbled as usize
+            + lines.iter().filter(|it| measurements(it.as_bytes()).unwrap().contains_key("t")).count()
     }
 
     fn copy(&mut self, rows: &[Row]) {

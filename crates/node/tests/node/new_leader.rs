@@ -36,14 +36,19 @@ async fn jobs_with_a_late_receipt(work_s: u64, receipt_ms: i64) -> (Job, Job) {
     let (second, first) = (site.job(0, ".2", 300).await, site.job(0, "", 0).await);
     assert!(first.provisional && !second.provisional && second.ended_unix_ms >= first.ended_unix_ms, "{second:?}");
     assert!(started_after_close_ms(&second) < receipt_ms + 500, "{second:?}");
-    assert_eq!(second.counts.get("suspensions"), None);
     site.assert_output(&second, 0..5).await;
     (first, second)
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_first_job_yields_to_the_final_one() {
-    assert_eq!(jobs_with_a_late_receipt(4, 3_500).await.0.state, JobState::Cancelled);
+    let (first, second) = jobs_with_a_late_receipt(4, 3_500).await;
+    assert_eq!((first.state, second.counts.get("suspensions")), (JobState::Cancelled, None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_job_does_not_yield_once_half_of_the_deadline_has_gone() {
+    assert_eq!(jobs_with_a_late_receipt(25, 31_000).await.0.state, JobState::Committed);
 }
 
 #[tokio::test(start_paused = true)]
