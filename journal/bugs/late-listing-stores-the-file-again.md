@@ -17,3 +17,6 @@ a file of its window meanwhile, it gets one more 503.
 
 **Tried.** At first a pass was known by the reading that the log had asked for too. A load asks for that before it reads, so its second try was told to read the file as the
 first had, and stored it again. So did a spooled file with a stray row.
+
+The first version also kept the pass of a push that was refused for a row over a day ahead, so the file stayed refused when that row no longer was. An independent tester (a model) found that.
+A pass with too many stray rows is now used again only while the same windows are plausible.

@@ -190,7 +190,9 @@ impl TimedFile<'_> {
     ) -> Result<(Pass, Option<std::result::Result<Digests, E>>)> {
         let (name, unlisted) = (PassName { file: self.key(Some(lane)), through }, &self.ingester.turns.unlisted);
         let (_turn, mut digests) = (unlisted.turn(name.file).await, pin!(maybe_done(digests)));
-        if let Some(pass) = self.ingester.stored_before(name, position, digests.as_mut()).await {
+        // Rows that were refused for lying too far ahead may not by now.
+        let still_holds = |it: &Pass| it.wanted == wanted || it.tally.flaw(&self.name).is_none();
+        if let Some(pass) = self.ingester.stored_before(name, position, digests.as_mut()).await.filter(still_holds) {
             (self.check_is_unchanged)()?;
             return Ok((pass, Some(output_of(digests).await)));
         }

@@ -173,6 +173,30 @@ async fn other_bytes_under_the_same_name_do_not_get_the_first_objects() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_file_that_was_refused_for_a_row_too_far_ahead_is_read_again_when_that_is_not() {
+    let late = Late::start().await;
+    let ingester = late.sender().ingester();
+    let (position, table) = ingester.position_and_table("t").await.unwrap();
+    let (table, delivery) =
+        (ingester.table_info(table.definition).await.unwrap(), late.file("a", timed_rows([0, 110])));
+    for (now, stray_rows) in [(0, 1), (20, 0)] {
+        let file = xorcast_ingest::TimedFile {
+            ingester: &ingester,
+            table: &table,
+            position,
+            source: xorcast_catalog::Source::new(SENDER, "a"),
+            route: xorcast_catalog::Route::Spooled,
+            pushed_for: None,
+            path: delivery.path.clone(),
+            name: delivery.name.clone(),
+            now_unix_s: window(now).start_unix_s,
+            check_is_unchanged: &|| Ok(()),
+        };
+        assert_eq!(file.store_in_turn(&delivery).await.unwrap().0.tally.stray_rows, stray_rows);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn what_the_log_refuses_as_stale_is_stored_anew() {
     let late = Late::start().await;
     late.push(1).await.unwrap_err();
