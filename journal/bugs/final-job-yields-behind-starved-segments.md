@@ -6,7 +6,7 @@
 
 **Cause.** After 5 s beside the provisional job, the final one was suspended, and began again later. Both needed the same starved segments.
 
-**Fix.** The provisional job is suspended at once, and the timer is gone. To suspend it always was the first idea, but a job that keeps no work would then begin again at 50 s of 55, and miss the deadline. So it goes on beside the final one if it has already run for longer than the deadline leaves. The final one never yields to it.
+**Fix.** The provisional job is suspended at once. To suspend it always was the first idea, but a job that keeps no work would then begin again at 50 s of 55, and miss the deadline. So it goes on once half of the deadline has gone, and only then does the timer remain. See [the rule that was tried first](yielding-first-job-misses-the-deadline.md).
 
 **Test.** `crates/node/tests/node/new_leader.rs`: `a_first_job_yields_to_the_final_one`.
 

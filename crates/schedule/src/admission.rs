@@ -23,6 +23,9 @@ const JOBS_AT_ONCE_MAX: usize = 2;
 const WAIT_MAX: Duration = Duration::from_secs(30);
 /// A job that has run for so long is a long one.
 const TRIAL: Duration = Duration::from_secs(2);
+/// For so long a final job runs beside a first one that has not yielded. That is enough if rounds have done the most, and it
+/// is all that a long first job has to share.
+const BESIDE_MAX: Duration = Duration::from_secs(5);
 /// A map goes on when its job is suspended, so a large job would take more than its trial.
 const TRIAL_BYTES_MAX: u64 = 32 << 20;
 
@@ -98,12 +101,11 @@ pub fn queue<'a>(state: &'a State, now_unix_ms: Option<i64>, career: impl Fn(&Jo
     jobs
 }
 
-/// A window's first job makes way for its final one, which mostly takes over its work. It goes on beside that one only if it
-/// has already taken longer than the deadline leaves: to begin again could then cost the result in time.
+/// A window's first job makes way for its final one, which mostly takes over its work. But once half of the deadline has gone,
+/// to begin again could cost the result in time.
 fn yields(of: &RankedSchedule, first: &Job, to: &Job) -> bool {
     first.slot().filter(|&it| Some(it) == to.slot() && first.revision < to.revision).is_some_and(|(_, window)| {
-        let deadline_unix_ms = window.close_unix_ms(of.schedule.window_s) + Deadline::of(&of.schedule).ms;
-        to.submitted.unix_ms - first.submitted.unix_ms < deadline_unix_ms - to.submitted.unix_ms
+        to.submitted.unix_ms - window.close_unix_ms(of.schedule.window_s) < Deadline::of(&of.schedule).ms / 2
     })
 }
 
@@ -148,7 +150,9 @@ fn admitted(jobs: &[Queued], schedules: &[RankedSchedule], closing: Option<usize
     let oldest = [&scheduled, &queries].map(|kind| kind.iter().copied().find(|&it| Some(it) != front));
     let overdue =
         oldest.into_iter().flatten().filter(|&it| jobs[it].career.age >= patience && !(place == 0 && keeps_up));
-    let is_beside = |&it: &usize| front.is_some_and(|front| jobs[front].job.slot() == jobs[it].job.slot());
+    let is_beside = |&it: &usize| {
+        front.is_some_and(|front| jobs[front].job.slot() == jobs[it].job.slot()) && jobs[it].career.has_run < BESIDE_MAX
+    };
     let beside = scheduled.iter().copied().filter(is_beside);
     front.into_iter().chain(beside).chain(best.filter(|&it| jobs[it].place < place)).chain(overdue).collect()
 }
