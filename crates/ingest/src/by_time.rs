@@ -192,7 +192,9 @@ impl TimedFile<'_> {
         let (_turn, mut digests) = (unlisted.turn(name.file).await, pin!(maybe_done(digests)));
         // Rows that were refused for lying too far ahead may not by now.
         let still_holds = |it: &Pass| it.wanted == wanted || it.tally.flaw(&self.name).is_none();
-        if let Some(pass) = self.ingester.stored_before(name, position, digests.as_mut()).await.filter(still_holds) {
+        if let Some(pass) =
+            self.ingester.stored_before(self.table, name, position, digests.as_mut()).await.filter(still_holds)
+        {
             (self.check_is_unchanged)()?;
             return Ok((pass, Some(output_of(digests).await)));
         }

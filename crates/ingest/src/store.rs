@@ -65,7 +65,7 @@ impl TimedFile<'_> {
         let (Self { ingester, table, position, .. }, name) = (self, PassName { file: self.key(None), through: None });
         let turn = ingester.turns.unlisted.turn(name.file).await;
         let mut digests = pin!(maybe_done(ingester.digests_of(delivery)));
-        let (mut pass, digests) = match ingester.stored_before(name, *position, digests.as_mut()).await {
+        let (mut pass, digests) = match ingester.stored_before(table, name, *position, digests.as_mut()).await {
             Some(pass) => (pass, output_of(digests).await?),
             None => {
                 let (mut pass, digests) = ingester.store_all(table, window, delivery, output_of(digests)).await?;

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 use xorcast_catalog::{Position, was_recovered_between};
+use xorcast_model::engine::TableInfo;
 use xorcast_model::{Digest, ObjectId, Window};
 
 use crate::{Digests, Ingester, Pass};
@@ -113,6 +114,7 @@ impl Ingester {
     /// are awaited only if one of that name is kept.
     pub(crate) async fn stored_before<E>(
         &self,
+        table: &TableInfo,
         name: PassName,
         position: Position,
         mut digests: Pin<&mut MaybeDone<impl Future<Output = Result<Digests, E>>>>,
@@ -123,8 +125,9 @@ impl Ingester {
         digests.as_mut().await;
         let content = digests.output_mut()?.as_ref().ok()?.blake3;
         let pass = self.turns.unlisted.repeat(name, content)?.if_read_alike_by(self)?;
+        let objects = Vec::from_iter(pass.objects.iter().map(|it| &it.1));
         let is_of_use = !was_recovered_between(pass.stored_after, position)
-            && !self.vault.has_lost_margin(Vec::from_iter(pass.objects.iter().map(|it| &it.1))).await;
+            && !self.vault.has_lost_margin(objects, table.intake.survives_segment).await;
         is_of_use.then_some(pass)
     }
 

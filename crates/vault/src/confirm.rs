@@ -165,11 +165,15 @@ impl Vault {
     }
 
     /// Whether input that was put a while ago is short of the margin that `put` gave it, by keepers that are down or say that
-    /// they lack it. One that is only late does not count, so this is no confirmation.
-    pub async fn has_lost_margin(&self, objects: Vec<&Object>) -> bool {
+    /// they lack it. One that is only late does not count, so this is no confirmation. Input that `survives_segment` was given
+    /// no keeper that it can spare.
+    pub async fn has_lost_margin(&self, objects: Vec<&Object>, survives_segment: bool) -> bool {
         let (objects, wanted) = (wholes(objects), self.boxes_needed(Protection::Shards) as i32 - 1);
         let is_short = |is_lost: &dyn Fn(ObjectId, NodeId) -> bool| {
-            objects.iter().any(|object| margin(object, |node| is_lost(object.id, node)) < wanted)
+            objects.iter().any(|object| {
+                margin(object, |node| is_lost(object.id, node)) < wanted
+                    || survives_segment && packs_of(object).any(|(id, keeper)| is_lost(id, keeper.node))
+            })
         };
         let (mut answers, mut words) = (self.words(&objects, Look::Memory, AUDIT_WAIT), BTreeMap::new());
         while is_short(&|id, node| words.get(&(id, node)) != Some(&true))

@@ -22,7 +22,7 @@ impl TimedFile<'_> {
         }
         let name = PassName { file: self.key(Some(Lane::Live)), through: None };
         let known = pin!(maybe_done(ready(Result::Ok(digests))));
-        let pass = match self.ingester.stored_before(name, self.position, known).await {
+        let pass = match self.ingester.stored_before(self.table, name, self.position, known).await {
             Some(pass) => pass,
             None => self.store_for_a_while().await?,
         };

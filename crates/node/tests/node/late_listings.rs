@@ -31,7 +31,11 @@ struct Late {
 impl Late {
     /// While it is late, the log takes the sender's commands, and its answers take a minute. Reads are prompt.
     async fn start() -> Self {
-        let (site, is_late) = (Site::start(Grid::uniform(1, 6), 1, |_| 0).await, Arc::new(AtomicBool::new(true)));
+        Self::on_segments(1).await
+    }
+
+    async fn on_segments(count: u16) -> Self {
+        let (site, is_late) = (Site::start(Grid::uniform(count, 6), 1, |_| 0).await, Arc::new(AtomicBool::new(true)));
         let late = Self { site, folder: tempfile::tempdir().unwrap(), is_late };
         for node in &late.site.nodes {
             late.site.network.intercept(node.link.id(), |service, handler| {
@@ -194,6 +198,23 @@ async fn a_file_that_was_refused_for_a_row_too_far_ahead_is_read_again_when_that
         };
         assert_eq!(file.store_in_turn(&delivery).await.unwrap().0.tally.stray_rows, stray_rows);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_must_survive_its_segment_is_stored_anew_once_a_far_keeper_is_lost() {
+    let late = Late::on_segments(3).await;
+    late.site.nodes[0].create_table("test", "f far".into()).await.unwrap();
+    let file = || vec![late.file("pushed", xorcast_toy::file(&[(1, 1)]))];
+    let push = async || late.sender().ingest("test", "f", Some(window(0)), file()).await;
+    for _ in 0..2 {
+        push().await.unwrap_err();
+        assert_eq!(late.objects().await.0, 1);
+    }
+    let far_keeper = late.site.nodes[6..].iter().rfind(|it| !it.vault.packs().is_empty()).unwrap();
+    late.site.network.cut(far_keeper.link.id());
+    sleep(Duration::from_secs(2)).await;
+    push().await.unwrap_err();
+    assert_eq!(late.objects().await.0, 2);
 }
 
 #[tokio::test(start_paused = true)]
