@@ -6,8 +6,8 @@
 
 **Cause.** Staged files stay for an hour, and the box said all that time that it had input on its way.
 
-**Fix.** A staged file's hold rests: it keeps the objects, and no window waits for it. Other schedules are still suspended for the whole wait if a box is really busy or silent.
+**Fix.** A staged file's hold rests: it keeps the objects, and no window waits for it. That alone left other schedules suspended for the whole wait if a box was really busy or silent. So the grid is kept free for a window's last files only for half of the shortest deadline of any schedule.
 
-**Test.** `a_box_that_is_up_is_given_up_only_on_its_own_word` in `crates/schedule/src/arrivals.rs` now has a staged load.
+**Test.** `a_box_that_is_up_is_given_up_only_on_its_own_word` in `crates/schedule/src/arrivals.rs` now has a staged load. `a_schedule_keeps_its_deadline_while_a_higher_one_waits_for_a_busy_box` is in `crates/node/tests/node/priorities.rs`.
 
-**Cost.** None.
+**Cost.** After that time, other jobs share the air with the first schedule's last files.

@@ -13,7 +13,7 @@ use xorcast_model::Window;
 use xorcast_net::Urgency;
 
 use crate::RECENT_WINDOWS;
-use crate::close::{Nearness, nearness};
+use crate::close::{Nearness, closing_place, nearness};
 use crate::deadline::{Deadline, is_belated};
 
 /// Jobs share the boxes' memory and the segments' airtime, so more at once would only make each slower. Scheduled jobs
@@ -92,8 +92,7 @@ pub fn queue<'a>(state: &'a State, now_unix_ms: Option<i64>, career: impl Fn(&Jo
     let finals = Vec::from_iter(jobs.iter().map(|it| it.job).filter(|it| it.revision > 1 && !it.is_provisional()));
     let yields = |it: &Queued| schedules.get(it.place).is_some_and(|of| finals.iter().any(|to| yields(of, it.job, to)));
     let (yielding, mut jobs): (Vec<_>, Vec<_>) = jobs.into_iter().partition(yields);
-    let is_closing = |it| now_unix_ms.is_some_and(|now| nearness(state, it, now) == Nearness::Closing);
-    let closing = schedules.iter().position(is_closing);
+    let closing = now_unix_ms.and_then(|now| closing_place(state, &schedules, now));
     admitted(&jobs, &schedules, closing).into_iter().for_each(|index| jobs[index].is_admitted = true);
     on_trial(&jobs).filter(|_| closing.is_none()).into_iter().for_each(|index| jobs[index].is_admitted = true);
     let is_admitted = closing.is_none() && !jobs.iter().any(|it| it.is_pressing);

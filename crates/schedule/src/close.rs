@@ -36,7 +36,19 @@ pub fn is_quiet_for(state: &State, now_unix_ms: i64, needed: Duration) -> bool {
     })
 }
 
-pub(crate) fn nearness(
+/// The place of the first schedule for whose close the grid is kept free. No schedule stands still for another's last files
+/// for longer than it would wait for its own.
+pub(crate) fn closing_place(state: &State, schedules: &[RankedSchedule], now_unix_ms: i64) -> Option<usize> {
+    let wait_ms = schedules.iter().map(|it| Deadline::of(&it.schedule).files_ms()).min()?;
+    schedules.iter().position(|it| nearness_within(wait_ms, state, it, now_unix_ms) == Nearness::Closing)
+}
+
+pub(crate) fn nearness(state: &State, of: &RankedSchedule, now_unix_ms: i64) -> Nearness {
+    nearness_within(Deadline::of(&of.schedule).files_ms(), state, of, now_unix_ms)
+}
+
+fn nearness_within(
+    wait_ms: i64,
     state: &State,
     RankedSchedule { name, schedule, reach, .. }: &RankedSchedule,
     now_unix_ms: i64,
@@ -51,7 +63,7 @@ pub(crate) fn nearness(
     let awaits_job = |window| window >= schedule.from && state.revisions(name, window).next().is_none();
     let has_files = || schedule.tables.iter().any(|it| state.rows_in(it, closed..open).is_some());
     let is_expected = since_ms < side_ms.min(schedule.grace_ms.into());
-    let is_waiting = since_ms < Deadline::of(schedule).files_ms() && awaits_job(closed) && (is_expected || has_files());
+    let is_waiting = since_ms < wait_ms && awaits_job(closed) && (is_expected || has_files());
     if is_waiting || (until_ms <= side_ms.min(NOTICE_MS_MAX) && awaits_job(open)) {
         Nearness::Closing
     } else if until_ms < side_ms.min(LULL_MS_MAX) {

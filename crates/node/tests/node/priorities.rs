@@ -150,3 +150,17 @@ async fn a_quick_job_does_not_wait_for_a_long_one() {
     site.assert_output(&quick, 0..5).await;
     assert!(site.job(-1, "", 120).await.ended_unix_ms > quick.ended_unix_ms);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_schedule_keeps_its_deadline_while_a_higher_one_waits_for_a_busy_box() {
+    let site = Site::small().await;
+    site.schedule(0).await;
+    let (name, sql, from) = ("quick".into(), "group t".into(), Some(window(0).to_string()));
+    let quick = SetSchedule { name, sql, from, deadline_s: Some(20.0), ..Default::default() };
+    site.nodes[0].set_schedule("test", quick).await.unwrap();
+    site.deliver(0..4, 0).await;
+    let _storing = site.nodes[4].vault.hold_puts();
+    site.until_after_close(20_000).await;
+    assert_eq!(site.ended(&format!("quick@{}", window(0)), 0).await.state, JobState::Committed);
+    assert!(started_after_close_ms(&site.job(0, "", 20).await) >= 29_000);
+}
