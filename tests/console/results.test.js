@@ -253,10 +253,15 @@ test("each command that the page advises makes its window final", async (t) => {
     write(name, text);
     move(name, `c/spool/n003/mended/${name}`);
   }
-  schedule("mended", silent);
-  const page = await open(t);
   /** @type {[string, string, string][]} */
   const cases = [[silent, "no receipt", "declare-lost"], [unnamed, "no receipt names", "dismiss"], [flawed, "is flawed", "dismiss"], [lost, "not delivered", "withdraw"]];
+  // A result keeps the reasons that its job saw, so the spool must have been read first.
+  for (const [window, reason] of cases) {
+    const sql = `SELECT count(*) FROM mended WHERE ts >= '${window}' AND ts < '${window.replace("Z", ":01Z")}'`;
+    await eventually(async () => assert.throws(() => xorcast("sql", sql), new RegExp(reason)));
+  }
+  schedule("mended", silent);
+  const page = await open(t);
   for (const [window, reason, verb] of cases) {
     await page.evaluate((hash) => (location.hash = hash), `schedule=mended&window=${window}`);
     await shows(page, "#verdict", new RegExp(`mended for ${window}[^]*${reason}[^]*What to do`));

@@ -680,6 +680,10 @@ class Mqtt(unittest.TestCase):
         self.restart_broker(signal.SIGTERM)
         self.start_collector()
         publish([csv(range(55, 61))], "-q 1 -s")
+        # The grid knows of a collector that was not announced only once it has delivered.
+        bounds = f"ts >= '{iso(START - WINDOW_S)}' AND ts < '{iso(START + WINDOW_S)}'"
+        all_rows = f"SELECT count(*) FROM broker WHERE {bounds}"
+        eventually(lambda: xorcast("sql --provisional", all_rows).split()[-1] != "0")
         eventually(lambda: totals("broker") is not None)
         self.assertEqual(totals("broker"), "120,120.000")
         refused = Path(node(2)["spool_dir"], ".streams/broker/box/refused")
