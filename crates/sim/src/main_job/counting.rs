@@ -84,7 +84,11 @@ impl Trial<'_> {
             figures.queue_drops += world.network.traffic(segment).queue_drops;
             counts.air.insert(segment, now.since(&air_at_close[&segment]));
         }
-        for ((now, at_close), at_start) in cpu.into_iter().zip(cpu_at_close).zip(cpu_at_start) {
+        counts.starved.clone_from(&self.plan.starved);
+        for (((now, at_close), at_start), &node) in
+            cpu.into_iter().zip(cpu_at_close).zip(cpu_at_start).zip(world.processors.keys())
+        {
+            *counts.cpu.entry(world.scenario.grid.segment_of(node)).or_default() += now - at_close;
             figures.cpu_before_close += at_close - at_start;
             figures.cpu_after_close += now - at_close;
             figures.busiest_cpu = figures.busiest_cpu.max(now - at_close);

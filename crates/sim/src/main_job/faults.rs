@@ -32,6 +32,16 @@ pub enum Harm {
 }
 
 impl Trial<'_> {
+    pub fn is_starved(&self, node: NodeId) -> bool {
+        self.world.scenario.grid.segment_of(node).is_some_and(|it| self.plan.starved.contains(&it))
+    }
+
+    /// Of the processor time that the box usually has.
+    pub fn set_share(&self, node: NodeId, share: f64) {
+        let usual = self.job.cores * if self.is_starved(node) { self.job.starved_share } else { 1.0 };
+        self.world.processors[&node].set_cores(usual * share);
+    }
+
     /// It is known at the close.
     pub async fn harm_for(&self, node: NodeId) -> Option<Harm> {
         until(self.world, self.close_unix_ms).await;
@@ -46,7 +56,7 @@ impl Trial<'_> {
         match harm {
             Harm::Kill => world.crash(node),
             Harm::Pause => world.network.pause(node),
-            Harm::Slow => world.processors[&node].set_cores(self.job.cores * SLOW_SHARE),
+            Harm::Slow => self.set_share(node, SLOW_SHARE),
             Harm::Cut => world.network.cut(node),
         }
     }
@@ -63,9 +73,9 @@ impl Trial<'_> {
         until(self.world, self.close_unix_ms - i64::from(before_close_s) * 1000).await;
         let Some(leader) = self.leader().filter(|it| self.world.processors.contains_key(it)) else { return };
         self.note(format_args!("{leader} stalls"));
-        self.world.processors[&leader].set_cores(self.job.cores * STALLED_SHARE);
+        self.set_share(leader, STALLED_SHARE);
         sleep(STALL_TIME).await;
-        self.world.processors[&leader].set_cores(self.job.cores);
+        self.set_share(leader, 1.0);
     }
 
     /// Runs beside a box's last files, and never returns.
@@ -73,7 +83,7 @@ impl Trial<'_> {
         let (segment, place) = (node.0 / self.job.boxes, node.0 % self.job.boxes);
         until(self.world, self.close_unix_ms).await;
         if place == self.job.boxes / 2 && self.job.segments - segment <= self.job.laggards {
-            self.world.processors[&node].set_cores(self.job.cores * LAGGING_SHARE);
+            self.set_share(node, LAGGING_SHARE);
         }
         std::future::pending().await
     }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
+use itertools::Itertools;
 use xorcast_model::SegmentId;
 use xorcast_net::Airtime;
 
@@ -38,8 +39,37 @@ pub struct Figures {
     pub cpu_after_close: Duration,
     /// After the close, of the box that used most.
     pub busiest_cpu: Duration,
+    /// The worst of the starved segments, and the median of the others.
+    pub starved: Option<Burden>,
+    pub usual: Burden,
     pub timeline: Timeline,
     pub traffic: Account,
+}
+
+/// What one segment had to do after the close.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Burden {
+    pub air: Duration,
+    /// From other segments.
+    pub calls: u64,
+    pub cpu: Duration,
+}
+
+impl Burden {
+    /// Of each figure by itself, the one at that place among all, which ascend.
+    fn pick(all: &[Self], place: usize) -> Option<Self> {
+        Some(Self {
+            air: all.iter().map(|it| it.air).sorted().nth(place)?,
+            calls: all.iter().map(|it| it.calls).sorted().nth(place)?,
+            cpu: all.iter().map(|it| it.cpu).sorted().nth(place)?,
+        })
+    }
+}
+
+impl fmt::Display for Burden {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "air {:.2} s, {} calls, CPU {:.2} s", self.air.as_secs_f64(), self.calls, self.cpu.as_secs_f64())
+    }
 }
 
 /// What the parts have counted.
@@ -50,6 +80,8 @@ pub struct Counts {
     pub job_ids: BTreeSet<String>,
     /// After the close.
     pub air: BTreeMap<SegmentId, Airtime>,
+    pub cpu: BTreeMap<Option<SegmentId>, Duration>,
+    pub starved: BTreeSet<SegmentId>,
     pub traffic: Traffic,
 }
 
@@ -61,8 +93,20 @@ impl Counts {
             (Duration::from_micros(bytes * 8 / job.mbit), segment)
         };
         let ((control_air, segment), (rows_air, _)) = (busiest(|it| it.control), busiest(|it| it.total() - it.control));
-        let (jobs, traffic) = (self.job_ids.len(), self.traffic.account(segment));
-        Figures { jobs, control_air, rows_air, traffic, ..self.figures.clone() }
+        let burden = |(&segment, air): (&SegmentId, &Airtime)| Burden {
+            air: Duration::from_micros(air.total() * 8 / job.mbit),
+            calls: self.traffic.calls_into(segment),
+            cpu: self.cpu.get(&Some(segment)).copied().unwrap_or_default(),
+        };
+        let [starved, others] = [true, false]
+            .map(|is| Vec::from_iter(self.air.iter().filter(|it| self.starved.contains(it.0) == is).map(burden)));
+        let (starved, usual) = (
+            Burden::pick(&starved, starved.len().saturating_sub(1)),
+            Burden::pick(&others, others.len() / 2).unwrap_or_default(),
+        );
+        let shown = self.starved.iter().copied().max_by_key(|it| self.air.get(it).map(Airtime::total));
+        let (jobs, traffic) = (self.job_ids.len(), self.traffic.account(shown.unwrap_or(segment)));
+        Figures { jobs, control_air, rows_air, starved, usual, traffic, ..self.figures.clone() }
     }
 }
 
@@ -79,6 +123,8 @@ impl fmt::Display for Figures {
         let [input, shuffled, again] = [self.input_bytes, self.shuffled_bytes, self.bytes_reduced_again].map(mb);
         writeln!(f, "input {input}, shuffled {shuffled}, reduced again {again}")?;
         writeln!(f, "busiest air after the close: control {}, rows {}", s(self.control_air), s(self.rows_air))?;
+        writeln!(f, "a usual segment after the close: {}", self.usual)?;
+        self.starved.iter().try_for_each(|it| writeln!(f, "a starved one: {it}"))?;
         writeln!(f, "frames that full queues dropped {}", self.queue_drops)?;
         writeln!(f, "calls for rows between segments after the close {}", self.traffic.calls_for_far_rows())?;
         let [all, rest] = [true, false].map(|with_listings| mb(self.traffic.leader_bytes(with_listings)));

@@ -24,6 +24,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use itertools::Itertools;
 use parking_lot::MutexGuard;
 use rand::seq::SliceRandom;
 use ring::digest::{SHA256, digest};
@@ -106,11 +107,11 @@ async fn run(world: &World<'_>, part: &Part) {
         part.whole.board.lock().plan = Some(news(world, plan));
     }
     let (job, plan) = (&part.whole.job, await_news(world, part, |board| board.plan.clone()).await);
-    world.processors.values().for_each(|it| it.set_cores(job.cores));
     let (readings, close_unix_ms) =
         (world.readings.as_ref().expect("it has the job"), plan.window.close_unix_ms(plan.window_s));
     let spools = if job.spools { spools::open(world) } else { BTreeMap::new() };
     let trial = Trial { world, part, job, readings, plan, close_unix_ms, stormbound: RefCell::default(), spools };
+    world.processors.keys().for_each(|&node| trial.set_share(node, 1.0));
     let beside = async {
         let collectors = FuturesUnordered::from_iter(world.disks.keys().map(|&node| trial.collect(node))).count();
         let stalls = join_all(job.stall_leader.iter().map(|&before_s| trial.stall_leader(before_s)));
@@ -140,6 +141,10 @@ async fn set_up(world: &World<'_>, job: &MainJob) -> Plan {
     };
     let client = nodes.remove(nodes.iter().enumerate().min_by_key(unfitness).expect("there are boxes").0);
     let kinds = [Harm::Kill, Harm::Pause, Harm::Slow, Harm::Cut].into_iter().cycle();
+    let leader = world.process(client).and_then(|it| it.node.catalog.status().leader);
+    let spared = [Some(client), leader].map(|it| grid.segment_of(it?));
+    let others = nodes.iter().rev().filter_map(|&it| grid.segment_of(it)).filter(|&it| !spared.contains(&Some(it)));
+    let starved = others.unique().take(job.starved).collect();
     let harms = nodes.into_iter().zip(kinds).take(job.faults.of(grid.members.len())).collect();
 
     let (name, sql, from) = (SCHEDULE.into(), format!("load {TABLE}"), Some(first.to_string()));
@@ -150,7 +155,7 @@ async fn set_up(world: &World<'_>, job: &MainJob) -> Plan {
     if !job.no_schedule {
         insist_for(world, client, REQUEST_WAIT, async |node| node.set_schedule(WHO, schedule.clone()).await).await;
     }
-    Plan { window_s, window, client, harms }
+    Plan { window_s, window, client, harms, starved }
 }
 
 /// A file's bytes are its name.
@@ -219,7 +224,7 @@ impl Trial<'_> {
         };
         let windows = async {
             tokio::select! { biased; () = windows => {}, () = self.lag(node) => {} }
-            self.world.processors[&node].set_cores(self.job.cores);
+            self.set_share(node, 1.0);
         };
         if let ((), Some(harm)) = tokio::join!(biased; windows, self.harm_for(node)) {
             self.harm(node, harm).await;

@@ -60,6 +60,12 @@ pub struct MainJob {
     /// One box on each of so many segments has 15% of its share from the close until it has delivered. That counts as no fault
     #[arg(long, default_value_t = 0, value_name = "COUNT")]
     pub laggards: u16,
+    /// So many whole segments, not the leader's or the client's, have only part of their boxes' share. That counts as no fault
+    #[arg(long, default_value_t = 0, value_name = "SEGMENTS")]
+    pub starved: usize,
+    /// That part
+    #[arg(long, default_value_t = 0.33, value_parser = share)]
+    pub starved_share: f64,
     /// Each segment has one about every so many seconds: it stalls, or its uplink chokes, for up to a second. That counts as no fault
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     pub hiccups: Option<u32>,

@@ -52,6 +52,7 @@ pub struct Plan {
     /// No fault is aimed at it. It is in the first part.
     pub client: NodeId,
     pub harms: BTreeMap<NodeId, Harm>,
+    pub starved: BTreeSet<SegmentId>,
 }
 
 impl Part {

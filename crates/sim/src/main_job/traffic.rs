@@ -27,14 +27,16 @@ pub struct Traffic {
     /// By caller, and then by the number of the call.
     calls: FxHashMap<NodeId, Vec<Option<Request>>>,
     lines: FxHashMap<Line, Count>,
-    after_close: FxHashMap<(SegmentId, Line), u64>,
+    /// Bytes, and calls from other segments.
+    after_close: FxHashMap<(SegmentId, Line), (u64, u64)>,
 }
 
 /// Bytes on the wire, unless stated.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 struct Count {
-    /// After the close, on the segment that had most control.
+    /// After the close, on the starved segment that had most air, or else on the one that had most control.
     busiest: u64,
+    calls_into_busiest: u64,
     /// After the close, and a frame between two segments counts for both.
     everywhere: u64,
     calls_after_close: u64,
@@ -67,13 +69,15 @@ impl Traffic {
         }
         let Some(at) = since_close else { return };
         count.leader_after_close += leaders_bytes;
+        let (bytes, calls) = self.after_close.entry((frame.segment, line)).or_default();
+        *bytes += frame.bytes;
         if let Subject::Call { opening: Some(_), .. } = frame.subject {
+            *calls += u64::from(frame.is_far);
             count.calls_after_close += u64::from(!frame.is_far);
             count.far_calls += u64::from(frame.is_far && frame.class == Class::Plain);
         }
         count.first_and_last.get_or_insert([at; 2])[1] = at;
         count.everywhere += frame.bytes;
-        *self.after_close.entry((frame.segment, line)).or_default() += frame.bytes;
     }
 
     fn topic_of(&mut self, subject: Subject<'_>) -> Topic {
@@ -106,11 +110,17 @@ impl Traffic {
         }
     }
 
+    /// From other segments, after the close.
+    pub fn calls_into(&self, segment: SegmentId) -> u64 {
+        self.after_close.iter().filter(|it| it.0.0 == segment).map(|it| it.1.1).sum()
+    }
+
     pub fn account(&self, busiest: SegmentId) -> Account {
-        let on_busiest = |line| self.after_close.get(&(busiest, line)).copied().unwrap_or(0);
-        let mut lines = Vec::from_iter(
-            self.lines.iter().map(|(&line, &count)| (line, Count { busiest: on_busiest(line), ..count })),
-        );
+        let with_busiest = |(&line, &count)| {
+            let (busiest, calls_into_busiest) = self.after_close.get(&(busiest, line)).copied().unwrap_or_default();
+            (line, Count { busiest, calls_into_busiest, ..count })
+        };
+        let mut lines = Vec::from_iter(self.lines.iter().map(with_busiest));
         lines.sort_by_key(|&((topic, is_control), count)| (!is_control, Reverse(count.busiest), topic));
         Account { busiest: busiest.0, lines }
     }
@@ -141,7 +151,7 @@ impl fmt::Display for Account {
         for (is_control, heading) in [(true, "control, kB after the close"), (false, "bulk, kB after the close")] {
             write!(f, "{heading:30} {segment:>11} {:>11} {:>11}", "all", "leader")?;
             write!(f, " {:>11} {:>11} {:>16}", "its window", "all, window", "poll/sta/ack/rep")?;
-            writeln!(f, " {:>8} {:>6} {:>6}", "calls", "first", "last")?;
+            writeln!(f, " {:>8} {:>8} {:>6} {:>6}", "calls", "into it", "first", "last")?;
             let lines = || self.lines.iter().filter(|((_, it), _)| *it == is_control);
             let totals: [u64; 5] = std::array::from_fn(|at| lines().map(|it| columns(&it.1)[at]).sum());
             let kb = |bytes: [u64; 5]| String::from_iter(bytes.map(|it| format!(" {:11}", it.div_ceil(1000))));
@@ -155,10 +165,11 @@ impl fmt::Display for Account {
                         count.first_and_last.into_iter().flatten().map(|it| format!(" {:6.2}", it.as_secs_f64()));
                     writeln!(
                         f,
-                        "{topic:30}{} {} {:8}{}",
+                        "{topic:30}{} {} {:8} {:8}{}",
                         kb(columns(count)),
                         percent(count.upkeep, count.window),
                         count.calls_after_close,
+                        count.calls_into_busiest,
                         String::from_iter(times)
                     )?;
                 }
