@@ -106,6 +106,24 @@ pub struct Args {
     /// The same only in these windows, of which the first is 1
     #[arg(long, value_name = "WINDOWS", value_delimiter = ',')]
     pub strike_leader_in: Vec<usize>,
+    /// On the standing and paced clocks: starve this many segments of processor time. The draw spares the leader's
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub starve_segments: usize,
+    /// Starve these segments, which count towards --starve-segments
+    #[arg(long, value_name = "SEGMENTS", value_delimiter = ',')]
+    pub starve: Vec<u16>,
+    /// Starve the leader's segment, which counts likewise
+    #[arg(long)]
+    pub starve_leader: bool,
+    /// Starve only in these windows, of which the first is 1 [default: all]
+    #[arg(long, value_name = "WINDOWS", value_delimiter = ',', action = clap::ArgAction::Set)]
+    pub starve_in: Vec<usize>,
+    /// What a starved segment has of a usual one's processor time
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.333, value_parser = share)]
+    pub starve_share: f64,
+    /// Begin to starve this long before the close, but 2 s at least [default: as the window opens]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    pub starve_ahead: Option<f64>,
     /// On the standing clock: strike before each box's last two files. Times the provisional result, then the final one
     #[arg(long)]
     pub early_faults: bool,
@@ -311,6 +329,10 @@ impl Args {
         Self::parse_from(before.chain(std::env::args_os().skip(2)))
     }
 
+    pub fn starves(&self) -> bool {
+        self.starve_segments > 0 || !self.starve.is_empty() || self.starve_leader
+    }
+
     pub fn filing(&self) -> Filing {
         let Self { period: period_s, file_seconds: file_s, late_share, corrections_share, switched_share, .. } = *self;
         Filing { period_s, file_s, late_share, corrections_share, switched_share, ..Filing::default() }
@@ -337,6 +359,10 @@ impl Args {
 
 fn seconds(text: &str) -> Result<f64, &'static str> {
     text.parse().ok().filter(|seconds| (0.0..=1e6).contains(seconds)).ok_or("must be from 0 to 1,000,000 seconds")
+}
+
+fn share(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|share| (0.01..=1.0).contains(share)).ok_or("must be from 0.01 to 1")
 }
 
 fn harm(text: &str) -> Result<Fault, &'static str> {

@@ -41,6 +41,9 @@ pub async fn bench(args: Args) -> Result<()> {
     if strikes_leader && !matches!(args.clock, Clock::Standing | Clock::Paced) {
         return Err(bad_input("--strike-leader and --strike-leader-in need --clock standing or paced"));
     }
+    if args.starves() && !matches!(args.clock, Clock::Standing | Clock::Paced) {
+        return Err(bad_input("starved segments need --clock standing or paced"));
+    }
     let has_further = args.further_schedules > 0 || args.further_queries > 0;
     if has_further && (args.clock != Clock::Standing || args.workload != Workload::Meters) {
         return Err(bad_input("--further-schedules and --further-queries need --clock standing and --workload meters"));

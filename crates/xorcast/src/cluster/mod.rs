@@ -6,6 +6,7 @@ mod fault;
 pub mod founding;
 pub mod process;
 mod shape;
+mod starve;
 mod state;
 mod temporary;
 
@@ -25,6 +26,7 @@ use xorcast_node::api::Status;
 pub use self::fault::Fault;
 use self::process::{Lifetime, Process};
 pub use self::shape::{GridArgs, ROUND_TRIP_MS_MAX};
+pub use self::starve::Starvation;
 use self::state::EmulatorState;
 pub use self::state::{NodeState, State};
 pub use self::temporary::TemporaryCluster;

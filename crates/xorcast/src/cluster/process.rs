@@ -87,7 +87,7 @@ impl Process {
     }
 
     /// The descriptor is opened before the check, so it cannot name a later process.
-    fn open(&self) -> Option<OwnedFd> {
+    pub(super) fn open(&self) -> Option<OwnedFd> {
         let descriptor = process::pidfd_open(Pid::from_raw(self.pid)?, PidfdFlags::empty()).ok()?;
         self.stat().map(|_| descriptor)
     }
@@ -98,6 +98,12 @@ impl Process {
             Some(Err(error)) if error != rustix::io::Errno::SRCH => Err(error.into()),
             _ => Ok(()),
         }
+    }
+
+    /// Their IDs, or none if it has ended.
+    pub fn threads(&self) -> Vec<i32> {
+        let entries = self.stat().and_then(|_| fs::read_dir(format!("/proc/{}/task", self.pid)).ok());
+        entries.into_iter().flatten().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok()).collect()
     }
 
     pub fn usage(&self) -> Option<Usage> {

@@ -22,6 +22,7 @@ use crate::bench::meeting::Meeting;
 use crate::bench::{Args, faults};
 use crate::client::Client;
 use crate::cluster::TemporaryCluster;
+use crate::exit::bad_input;
 use crate::progress::Step;
 use crate::task::Task;
 
@@ -53,6 +54,9 @@ impl<'a> Grid<'a> {
         let up =
             TemporaryCluster::up_like(args.cluster.as_deref(), &args.grid, &args.only_segment, args.logs.as_deref());
         let cluster = Step::begin("Starting the cluster").during(up).await?;
+        for &segment in &args.starve {
+            cluster.config.network.segment(SegmentId(segment)).map_err(bad_input)?;
+        }
         let (client, meeting, meter) = (cluster.client()?, Meeting::open(&cluster).await?, Meter::new(&cluster));
         Ok(Self { args, cluster, client, meeting, meter, windows: 0 })
     }

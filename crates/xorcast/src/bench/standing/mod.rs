@@ -11,6 +11,7 @@ mod outcome;
 mod own;
 pub(super) mod paced;
 mod report;
+mod starving;
 mod trial;
 
 use std::path::Path;

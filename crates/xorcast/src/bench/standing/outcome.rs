@@ -47,6 +47,7 @@ pub struct SegmentOutcome {
     /// From the window's opening until its final result.
     pub churn: Churn,
     pub faults: Vec<Fall>,
+    pub is_starved: bool,
     /// Until the clock stopped.
     pub from_close: Used,
     /// From the first file to the final result, and to those of any further jobs.
@@ -177,6 +178,10 @@ impl Outcome {
         let mut line = format!(
             "Window {window}, {faults} faults: {result_s:.2} s (acknowledged at {acknowledged_s:.2}, pinned at {pin_s:.2}{phases})"
         );
+        let starved = Vec::from_iter(self.segments.iter().filter(|it| it.is_starved).map(|it| it.segment.0));
+        if !starved.is_empty() {
+            line += &format!(" with segments {starved:?} starved");
+        }
         if job.provisional {
             line += &format!(" without {} boxes", job.missing_boxes.len());
         }

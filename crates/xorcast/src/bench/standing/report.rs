@@ -8,6 +8,7 @@ use xorcast_model::Shuffle;
 
 use super::grid::Grid;
 use super::outcome::Outcome;
+use super::starving;
 use super::trial::Turn;
 use crate::bench::Args;
 use crate::bench::figures::{Summary, header};
@@ -39,10 +40,12 @@ impl<'a> Report<'a> {
         self.counted.len() < wanted && self.windows.len() < TRIES_MAX * wanted
     }
 
-    /// A window that replaces one which did not count strikes the leader if that did.
+    /// A window that replaces one which did not count is struck and starved as that was.
     pub fn next_turn(&self) -> Turn {
-        let strikes_leader = self.args.strike_leader || self.args.strike_leader_in.contains(&(self.counted.len() + 1));
-        Turn { number: self.windows.len() + 1, strikes_leader }
+        let (args, place) = (self.args, self.counted.len() + 1);
+        let strikes_leader = args.strike_leader || args.strike_leader_in.contains(&place);
+        let starves = args.starves() && (args.starve_in.is_empty() || args.starve_in.contains(&place));
+        Turn { number: self.windows.len() + 1, strikes_leader, starves }
     }
 
     pub fn add(&mut self, outcome: &Outcome) -> Result<()> {
@@ -51,20 +54,29 @@ impl<'a> Report<'a> {
             let jobs = Vec::from_iter(outcome.jobs.iter().chain(&outcome.further_jobs));
             write_json(&logs.join(format!("window-{}-jobs.json", outcome.window)), &jobs)?;
         }
-        let figures = outcome.figures(self.bits_per_second);
+        let mut figures = outcome.figures(self.bits_per_second);
+        if self.args.starves() {
+            figures.extend(starving::figures(outcome));
+        }
         let mut window = json!(outcome);
         window["figures"] = json!(BTreeMap::from_iter(figures.clone()));
         self.windows.push(window);
         self.counted.extend(outcome.counts.then_some(figures));
         // After every window, so that a long run that is cut short leaves its figures.
-        self.json["summary"] = json!(Summary::new(Shuffle::Coded, self.counted.clone()));
+        self.json["summary"] = json!(self.summary());
         self.json["windows"] = json!(self.windows);
         self.args.json.iter().try_for_each(|path| write_json(path, &self.json))
     }
 
+    fn summary(&self) -> Summary {
+        let mut counted = self.counted.clone();
+        starving::compare_with_calm(&mut counted);
+        Summary::new(Shuffle::Coded, counted)
+    }
+
     pub fn end(self) -> Result<()> {
         let (counted, all) = (self.counted.len(), self.windows.len());
-        print_lines(Summary::new(Shuffle::Coded, self.counted).table())?;
+        print_lines(self.summary().table())?;
         ensure!(
             counted == usize::from(self.args.repeats),
             "only {counted} of {all} windows had every fault before the commit: shorten --fault-span"

@@ -17,12 +17,13 @@ use super::further::Further;
 use super::meter::{Meter, Reading};
 use super::outcome::{Fall, Fetched, SegmentOutcome};
 use super::own::Own;
+use super::starving;
 use crate::bench::Args;
 use crate::bench::churn::Churn;
 use crate::bench::faults::{self, Strike};
 use crate::bench::meeting::Meeting;
 use crate::client::Client;
-use crate::cluster::{Cluster, Fault};
+use crate::cluster::{Cluster, Fault, Starvation};
 use crate::exit::print_lines;
 use crate::files::write_json;
 
@@ -54,6 +55,7 @@ pub struct Turn {
     /// From 1.
     pub number: usize,
     pub strikes_leader: bool,
+    pub starves: bool,
 }
 
 impl Turn {
@@ -73,6 +75,7 @@ pub struct Trial<'a> {
     /// Each is due its own time after its box's acknowledgement.
     armed: Vec<Strike>,
     falls: Vec<Fall>,
+    starvation: Option<Starvation>,
     landed_s: f64,
     acknowledged_s: BTreeMap<String, f64>,
     heard: Vec<(Job, f64)>,
@@ -101,6 +104,7 @@ impl<'a> Trial<'a> {
             events,
             armed,
             falls,
+            starvation: None,
             landed_s: 0.0,
             acknowledged_s,
             heard,
@@ -130,8 +134,10 @@ impl<'a> Trial<'a> {
         drafts.deliver(*close, &self.events);
 
         let is_early = args.early_faults;
-        self.until(if is_early { landing_s(args, 1) - args.file_gap / 3.0 } else { DRAW_S }, |_| false).await?;
-        let leader = self.client.get::<Status>("/v1/status", &()).await?.leader;
+        let draw_s = if is_early { landing_s(args, 1) - args.file_gap / 3.0 } else { DRAW_S };
+        let starved = self.starve(args.starve_ahead.map_or(self.opened_s, |it| draw_s.min(-it))).await?;
+        self.until(draw_s, |_| false).await?;
+        let leader = self.leader().await?;
         let strikes = self.draw(leader.clone());
         let listener = self.listen(&strikes, leader.as_ref())?;
         self.armed = strikes.iter().filter(|it| self.cluster.state.position(&it.node).is_ok()).cloned().collect();
@@ -168,6 +174,7 @@ impl<'a> Trial<'a> {
             at_end = self.meter.read(self.cluster).await?;
         }
         self.armed.clear();
+        self.starvation = None;
         let churns = self.churns()?;
         let in_force = self.falls.iter().filter(|_| !is_early).map(|fall| &fall.strike);
         faults::end(self.cluster, in_force).await?;
@@ -194,11 +201,27 @@ impl<'a> Trial<'a> {
                 return_to_final_s,
                 churn: Churn::clone(&churns[index]),
                 faults: self.falls.iter().filter(is_here).cloned().collect(),
+                is_starved: starved.contains(&segment),
                 from_close: used(&at_close, &at_result),
                 whole_window: used(&self.at_opening, &at_end),
             }
         };
         Ok((self.own_segments().into_iter().enumerate().map(outcome).collect(), further_jobs))
+    }
+
+    async fn leader(&self) -> Result<Option<String>> {
+        Ok(self.client.get::<Status>("/v1/status", &()).await?.leader)
+    }
+
+    /// Returns the segments, of all machines.
+    async fn starve(&mut self, from_s: f64) -> Result<Vec<SegmentId>> {
+        if !self.plan.turn.starves {
+            return Ok(Vec::new());
+        }
+        self.until(from_s, |_| false).await?;
+        let segments = starving::draw(self.args, &self.cluster.config.network.boxes, self.leader().await?.as_deref());
+        self.starvation = Some(Starvation::begin(self.cluster, &segments, self.args.starve_share)?);
+        Ok(segments)
     }
 
     fn own_segments(&self) -> Vec<SegmentId> {
@@ -332,6 +355,9 @@ impl<'a> Trial<'a> {
     async fn strike(&mut self, mut strike: Strike) -> Result<()> {
         let position = self.cluster.state.position(&strike.node)?;
         self.meter.update(self.cluster, position);
+        if let (Some(starvation), Fault::Pause | Fault::Slow) = (&self.starvation, strike.fault) {
+            starvation.release(position);
+        }
         let fell_s = self.plan.close.now_s();
         match (strike.fault, self.cluster.state.nodes[position].process()) {
             // Waiting for its end would delay the next strike. The restart does that.
