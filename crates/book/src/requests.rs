@@ -137,7 +137,7 @@ impl State {
         let Some((asked_at, topic)) = asked_at.and_then(|at| Some((at, change.topic()?))) else {
             return execute(self, change);
         };
-        if self.revisions.of(&topic) > asked_at {
+        if self.revisions.of(&topic) > asked_at && !self.has_table_of(&change) {
             return Err(Refusal::Overtaken);
         }
         let holds_up_others = change.holds_up_others();
@@ -148,11 +148,15 @@ impl State {
         Ok(applied)
     }
 
+    /// A request to make a table that exists can undo nothing: it changes nothing, or is refused for its definition.
+    fn has_table_of(&self, change: &Command) -> bool {
+        matches!(change, Command::Input(input::Command::CreateTable { name, .. }) if self.input.table(name).is_some())
+    }
+
     pub(crate) fn check_not_overtaken(&self, seen: Position, change: &Command) -> Result<(), Refusal> {
         let subject = match change {
             Command::AsOf { .. } => return Err(Refusal::Invalid("a change can have only one condition".into())),
-            // It changes nothing, or is refused for its definition.
-            Command::Input(input::Command::CreateTable { name, .. }) if self.input.table(name).is_some() => None,
+            _ if self.has_table_of(change) => None,
             // It was meant for an earlier table of this name.
             Command::Input(input::Command::Intake { table, .. } | input::Command::SetRetention { table, .. })
                 if self.input.table_id(table) > Some(seen) =>

@@ -86,6 +86,20 @@ fn two_requests_that_make_the_same_table_at_once_both_succeed() {
     let mut state = after([]);
     let request = create("new", false).as_of(state.position());
     assert_eq!([request.clone(), request].map(|it| state.apply(it)), [Ok(Applied::Changed), Ok(Applied::Unchanged)]);
+    let request = create("newer", false).asked_at(state.position(), state.rules()).unwrap();
+    assert_eq!([request.clone(), request].map(|it| state.apply(it)), [Ok(Applied::Changed), Ok(Applied::Unchanged)]);
+}
+
+/// Only one gets through in each round trip to the log, so many clients run out of patience.
+#[test]
+fn known_issue_requests_about_different_files_of_a_table_overtake_each_other() {
+    let mut state = after([add(file(0, 1)), add(file(1, 1))]);
+    let (handed_out, rules) = (state.position(), state.rules());
+    let withdraw = |node| {
+        let (whom, file) = (Whom::Box(NodeId(node)), "1.csv".into());
+        intake(Intake::Withdraw { whom, window: WINDOW, file, by: Stamp::default() }).asked_at(handed_out, rules)
+    };
+    assert_eq!([0, 1].map(|it| state.apply(withdraw(it).unwrap())), [Ok(Applied::Changed), Err(Refusal::Overtaken)]);
 }
 
 #[test]
