@@ -1,16 +1,15 @@
-//! Changes of leader, and scheduled jobs. They are read from the boxes' logs, which outlast a kill and need no working grid.
+//! Changes of leader, and scheduled jobs. They are read from the boxes' logs.
 
 use std::collections::BTreeSet;
 use std::fmt;
-use std::fs;
 use std::iter::Sum;
 use std::ops::Range;
 
 use anyhow::Result;
-use chrono::DateTime;
 use serde::{Deserialize, Serialize};
 use xorcast_model::SegmentId;
 
+use super::logs;
 use crate::cluster::Cluster;
 
 const TERM_BEGINS: &str = "xorcast_node::runner: leading";
@@ -37,20 +36,13 @@ impl Churn {
         struck_unix_s: impl Fn(&str) -> Option<f64>,
     ) -> Result<Self> {
         let nodes = cluster.state.nodes.iter().filter(|node| node.segment == segment);
-        let read = |name: &String| {
-            let log = fs::read(cluster.log_path(name))?;
-            Ok(Self::in_log(&String::from_utf8_lossy(&log), &unix_s, struck_unix_s(name)))
-        };
+        let read = |name: &String| Ok(Self::in_log(&logs::read(cluster, name)?, &unix_s, struck_unix_s(name)));
         nodes.map(|node| read(&node.name)).sum()
     }
 
     fn in_log(log: &str, unix_s: &Range<f64>, struck_unix_s: Option<f64>) -> Self {
-        let entries = log.lines().filter_map(|line| {
-            let (time, message) = line.split_once("  INFO ")?;
-            Some((DateTime::parse_from_rfc3339(time).ok()?.timestamp_micros() as f64 / 1e6, message))
-        });
         let mut churn = Self::default();
-        for (at, message) in entries.filter(|(at, _)| unix_s.contains(at)) {
+        for (at, message) in logs::entries(log, unix_s) {
             let is_sound = struck_unix_s.is_none_or(|struck| at < struck);
             churn.new_terms += usize::from(message.starts_with(TERM_BEGINS));
             churn.unprovoked_changes += usize::from(message.starts_with(TERM_ENDS) && is_sound);

@@ -1,10 +1,13 @@
 //! `xorcast bench`: times jobs on a cluster of its own, and checks every answer.
 
 mod args;
+mod breakdown;
 mod churn;
+mod clock;
 mod faults;
 mod figures;
 mod ingest;
+mod logs;
 mod meeting;
 mod session;
 mod standing;

@@ -31,10 +31,13 @@ use self::state::EmulatorState;
 pub use self::state::{NodeState, State};
 pub use self::temporary::TemporaryCluster;
 use crate::client::Client;
+use crate::commands::serve::{DEFAULT_LOG_FILTER, LOG_FILTER_VARIABLE};
 use crate::config::{CONFIG_FILE, Config};
 use crate::exit::{bad_file, bad_input};
 
 const LOGS_FOLDER: &str = "logs";
+/// A temporary cluster's boxes also log the steps of a close, which a benchmark reads.
+const STEPS_LOG_FILTER: &str = "xorcast_job::worker::standing::cell=debug,step=debug";
 const START_WAIT_MAX: Duration = Duration::from_secs(120);
 const START_POLL: Duration = Duration::from_millis(20);
 const DEAD_END_POLL: Duration = Duration::from_secs(4);
@@ -218,6 +221,10 @@ impl Cluster {
             command.args(["node", "--name", &node.name, "--config"]).arg(self.config.path());
             command.args(["--threads", &threads.to_string(), "--api-on-stdin"]).stdin(OwnedFd::from(listener));
             command.arg("--postgres-on-stdout").stdout(OwnedFd::from(postgres_listener));
+            if self.lifetime == Lifetime::WithParent {
+                let filter = std::env::var(LOG_FILTER_VARIABLE).unwrap_or(DEFAULT_LOG_FILTER.into());
+                command.env(LOG_FILTER_VARIABLE, format!("{filter},{STEPS_LOG_FILTER}"));
+            }
         };
         let process = Process::spawn(configure, &self.log_path(&node.name), self.lifetime)?;
         let node = &mut self.state.nodes[position];

@@ -102,6 +102,11 @@ impl State {
         NodeState::position(&self.nodes, name)
     }
 
+    /// Those that run on this machine.
+    pub fn segments(&self) -> Vec<SegmentId> {
+        self.emulators.iter().map(|it| it.segment).collect()
+    }
+
     pub fn processes(&self) -> impl Iterator<Item = &Process> {
         let of_nodes = self.nodes.iter().flat_map(|node| node.throttle.iter().chain(&node.process));
         of_nodes.chain(self.emulators.iter().map(|emulator| &emulator.process))

@@ -29,8 +29,8 @@ use crate::heap;
 use crate::host::{self, now_unix_ms};
 use crate::sandbox::Children;
 
-const LOG_FILTER_VARIABLE: &str = "XORCAST_LOG";
-const DEFAULT_LOG_FILTER: &str = "warn,openraft=error,xorcast=info";
+pub const LOG_FILTER_VARIABLE: &str = "XORCAST_LOG";
+pub const DEFAULT_LOG_FILTER: &str = "warn,openraft=error,xorcast=info";
 const SCRATCH_FOLDER: &str = "scratch";
 const DEFAULT_THREADS_MAX: usize = 4;
 

@@ -14,9 +14,9 @@ use rayon::prelude::*;
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use xorcast_model::Window;
 
-use super::clock::Close;
 use super::events::{Event, Events};
 use crate::bench::Args;
+use crate::bench::clock::Close;
 use crate::cluster::Cluster;
 use crate::files::name_of;
 use crate::input::{InputFile, deal, receipt_for};

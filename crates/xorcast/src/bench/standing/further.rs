@@ -7,10 +7,10 @@ use xorcast_model::{Shuffle, Window};
 use xorcast_node::api::{Job, RemoveSchedule, Schedule, SetSchedule, Submit};
 use xorcast_workload::further_sql;
 
-use super::clock::Close;
 use super::collectors::WINDOW;
 use super::events::RETRY_DELAY;
 use crate::bench::Args;
+use crate::bench::clock::Close;
 use crate::client::Client;
 
 const RESULT_WAIT_MS: &str = "4000";

@@ -12,12 +12,13 @@ use xorcast_net::{Airtime, Class};
 use xorcast_node::api::{CreateTable, Feed, Job, RemoveSchedule, Table};
 
 use super::check::Checker;
-use super::clock::Close;
 use super::collectors::{Collector, Drafts, WINDOW, files_under, landing_s};
 use super::further::{Answers, Further, set_schedule};
 use super::meter::Meter;
 use super::outcome::Outcome;
-use super::trial::{Plan, Trial, Turn};
+use super::trial::{Plan, Seen, Trial, Turn};
+use crate::bench::breakdown::Breakdown;
+use crate::bench::clock::Close;
 use crate::bench::meeting::Meeting;
 use crate::bench::{Args, faults};
 use crate::client::Client;
@@ -113,7 +114,7 @@ impl<'a> Grid<'a> {
     /// Runs an open window to its final result, and gathers all machines' figures.
     pub async fn time(&mut self, plan: &Plan, drafts: Drafts, output: &Path) -> Result<Outcome> {
         let trial = Trial::begin(self.args, plan, &mut self.cluster, &self.client, &mut self.meter).await?;
-        let (segments, further_jobs) = trial.run(drafts, output, &mut self.meeting).await?;
+        let Seen { segments, further_jobs, recording } = trial.run(drafts, output, &mut self.meeting).await?;
         let segments = self.meeting.share(segments).await?;
         self.windows += 1;
 
@@ -124,7 +125,8 @@ impl<'a> Grid<'a> {
             jobs.push(self.client.get("/v1/job", &[("id", &job.job_id)]).await?);
         }
         let outcome = Outcome::new(plan, self.args.faults, segments, jobs).context("a result's job is not listed")?;
-        Ok(Outcome { is_first_of_its_cluster: self.windows == 1, further_jobs, ..outcome })
+        let breakdown = Some(Breakdown::gather(outcome.facts(), &recording, &self.cluster, &mut self.meeting).await?);
+        Ok(Outcome { is_first_of_its_cluster: self.windows == 1, further_jobs, breakdown, ..outcome })
     }
 
     /// Whether another window would fit on every machine. Input cannot be dropped sooner than its retention allows.

@@ -1,7 +1,6 @@
 //! The standing clock: a schedule is set, files land in the spools while its window is open, and a client waits.
 
 mod check;
-mod clock;
 pub(super) mod collectors;
 mod events;
 mod further;

@@ -6,10 +6,11 @@ use xorcast_model::SegmentId;
 use xorcast_net::{Airtime, Class};
 use xorcast_node::api::Job;
 
-use super::clock::Close;
 use super::meter::Used;
 use super::trial::Plan;
+use crate::bench::breakdown::{Breakdown, Facts, SegmentFacts};
 use crate::bench::churn::Churn;
+use crate::bench::clock::Close;
 use crate::bench::faults::Strike;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +49,7 @@ pub struct SegmentOutcome {
     pub churn: Churn,
     pub faults: Vec<Fall>,
     pub is_starved: bool,
+    pub has_leader: bool,
     /// Until the clock stopped.
     pub from_close: Used,
     /// From the first file to the final result, and to those of any further jobs.
@@ -74,6 +76,7 @@ pub struct Outcome {
     pub jobs: Vec<Job>,
     /// The further schedules' final results, then the further queries.
     pub further_jobs: Vec<Job>,
+    pub breakdown: Option<Breakdown>,
 }
 
 impl Outcome {
@@ -99,6 +102,7 @@ impl Outcome {
             job,
             jobs,
             further_jobs: Vec::new(),
+            breakdown: None,
         })
     }
 
@@ -109,6 +113,23 @@ impl Outcome {
             "WRONG ANSWER from {id}: SHA-256 {sha256}, not {expected_sha256}"
         );
         Ok(())
+    }
+
+    pub fn facts(&self) -> Facts<'_> {
+        let of = |it: &SegmentOutcome| {
+            let faults = it.faults.iter().map(|fall| format!("{} {:?}", fall.strike.node, fall.strike.fault));
+            let traits = [(it.is_starved, "starved"), (it.has_leader, "has the leader")];
+            let traits = traits.into_iter().filter(|it| it.0).map(|it| it.1.to_owned());
+            SegmentFacts {
+                acknowledged_s: Some(it.acknowledged_s),
+                heard_s: Some(it.result_s),
+                burdens: traits.chain(faults.map(|it| it.to_lowercase())).collect(),
+                is_afflicted: it.is_starved,
+            }
+        };
+        let jobs = self.jobs.split_inclusive(|job| job.job_id == self.job.job_id).next().unwrap_or_default();
+        let (close, segments) = (Close { unix_s: self.close_unix_s }, self.segments.iter().map(of).collect());
+        Facts { close, result_s: self.result_s, jobs, segments }
     }
 
     fn churn(&self) -> Churn {
@@ -141,6 +162,7 @@ impl Outcome {
             self.further_jobs.iter().filter_map(|job| job.ended_unix_ms).max().map(|it| close.seconds_to(it));
         further_s.into_iter().for_each(|seconds| add("close_to.last_further_commit_s", seconds));
         self.return_to_final_s.into_iter().for_each(|seconds| add("return_to.final_result_s", seconds));
+        self.breakdown.iter().flat_map(Breakdown::figures).for_each(|(name, value)| add(&name, value));
         add("window.backlog_at_close_files", self.total(|it| it.backlog_files as f64));
         add("window.jobs", self.jobs.len() as f64);
         self.churn().figures().into_iter().for_each(|(name, count)| add(&format!("window.{name}"), count));

@@ -11,11 +11,11 @@ use xorcast_model::engine::OutputFormat;
 use xorcast_workload::Filing;
 
 use super::Report;
-use super::clock::Close;
 use super::collectors::{Collector, Drafts};
 use super::grid::{Grid, SET_UP_S};
 use super::trial::{DRAW_S, Plan};
 use crate::bench::Args;
+use crate::bench::clock::Close;
 use crate::exit::print;
 use crate::files::sha256_of;
 use crate::task::{REFERENCE_MEMORY_MIB, Task, TaskArgs};

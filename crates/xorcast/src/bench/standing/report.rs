@@ -11,6 +11,7 @@ use super::outcome::Outcome;
 use super::starving;
 use super::trial::Turn;
 use crate::bench::Args;
+use crate::bench::breakdown::compare_with_limit;
 use crate::bench::figures::{Summary, header};
 use crate::exit::print_lines;
 use crate::files::write_json;
@@ -50,6 +51,7 @@ impl<'a> Report<'a> {
 
     pub fn add(&mut self, outcome: &Outcome) -> Result<()> {
         print_lines(outcome.line())?;
+        outcome.breakdown.iter().try_for_each(print_lines)?;
         if let Some(logs) = &self.args.logs {
             let jobs = Vec::from_iter(outcome.jobs.iter().chain(&outcome.further_jobs));
             write_json(&logs.join(format!("window-{}-jobs.json", outcome.window)), &jobs)?;
@@ -71,6 +73,7 @@ impl<'a> Report<'a> {
     fn summary(&self) -> Summary {
         let mut counted = self.counted.clone();
         starving::compare_with_calm(&mut counted);
+        compare_with_limit(&mut counted);
         Summary::new(Shuffle::Coded, counted)
     }
 

@@ -10,7 +10,6 @@ use tokio::time::sleep;
 use xorcast_model::{SegmentId, Window};
 use xorcast_node::api::{Job, Status};
 
-use super::clock::Close;
 use super::collectors::{Drafts, backlog, landing_s};
 use super::events::{Event, Events};
 use super::further::Further;
@@ -19,7 +18,9 @@ use super::outcome::{Fall, Fetched, SegmentOutcome};
 use super::own::Own;
 use super::starving;
 use crate::bench::Args;
+use crate::bench::breakdown::{Recorder, Recording};
 use crate::bench::churn::Churn;
+use crate::bench::clock::Close;
 use crate::bench::faults::{self, Strike};
 use crate::bench::meeting::Meeting;
 use crate::client::Client;
@@ -84,6 +85,13 @@ pub struct Trial<'a> {
     at_close: Option<Reading>,
 }
 
+/// What this machine saw.
+pub struct Seen {
+    pub segments: Vec<SegmentOutcome>,
+    pub further_jobs: Vec<Job>,
+    pub recording: Recording,
+}
+
 impl<'a> Trial<'a> {
     pub async fn begin(
         args: &'a Args,
@@ -114,13 +122,8 @@ impl<'a> Trial<'a> {
         })
     }
 
-    /// Returns with every box mended, and with the outcome for each of this machine's segments. And with the further jobs.
-    pub async fn run(
-        mut self,
-        drafts: Drafts,
-        output: &Path,
-        meeting: &mut Meeting,
-    ) -> Result<(Vec<SegmentOutcome>, Vec<Job>)> {
+    /// Returns with every box mended.
+    pub async fn run(mut self, drafts: Drafts, output: &Path, meeting: &mut Meeting) -> Result<Seen> {
         let outcome = meeting.unless_left(self.time(drafts, output)).await;
         if outcome.is_err() {
             // The first error says more than one of this would.
@@ -129,9 +132,10 @@ impl<'a> Trial<'a> {
         outcome
     }
 
-    async fn time(&mut self, drafts: Drafts, output: &Path) -> Result<(Vec<SegmentOutcome>, Vec<Job>)> {
+    async fn time(&mut self, drafts: Drafts, output: &Path) -> Result<Seen> {
         let (args, Plan { name, close, .. }) = (self.args, self.plan);
         drafts.deliver(*close, &self.events);
+        let recorder = Recorder::start(self.cluster, *close, RESULT_WAIT_MAX_S);
 
         let is_early = args.early_faults;
         let draw_s = if is_early { landing_s(args, 1) - args.file_gap / 3.0 } else { DRAW_S };
@@ -153,7 +157,8 @@ impl<'a> Trial<'a> {
         let backlogs: Vec<_> = healthy.iter().map(|node| backlog(&node.spool_dir.join(name))).collect();
         let (job, result_s) = self.result_lacking(if is_early { &strikes } else { &[] }, RESULT_WAIT_MAX_S).await?;
         let segments = &self.cluster.config.network.segments;
-        let is_turn = self.own_segments().contains(&segments[self.plan.turn.timing_segment(segments.len())].id);
+        let is_turn =
+            self.cluster.state.segments().contains(&segments[self.plan.turn.timing_segment(segments.len())].id);
         let fetch = async {
             self.client.prefer(&listener);
             let sha256 = self.client.fetch(job.clone(), output).await?.output_sha256;
@@ -165,6 +170,7 @@ impl<'a> Trial<'a> {
             self.tell(&at_result, Some(result_s), fetched.as_ref().map(|it| it.at_s))?;
         }
 
+        let recording = recorder.stop()?;
         let (mut at_end, mut return_to_final_s) = (at_result.clone(), None);
         if is_early {
             return_to_final_s = self.bring_back(strikes.clone(), &job).await?;
@@ -201,12 +207,22 @@ impl<'a> Trial<'a> {
                 return_to_final_s,
                 churn: Churn::clone(&churns[index]),
                 faults: self.falls.iter().filter(is_here).cloned().collect(),
+                has_leader: self
+                    .cluster
+                    .state
+                    .nodes
+                    .iter()
+                    .any(|it| it.segment == segment && Some(&it.name) == leader.as_ref()),
                 is_starved: starved.contains(&segment),
                 from_close: used(&at_close, &at_result),
                 whole_window: used(&self.at_opening, &at_end),
             }
         };
-        Ok((self.own_segments().into_iter().enumerate().map(outcome).collect(), further_jobs))
+        Ok(Seen {
+            segments: self.cluster.state.segments().into_iter().enumerate().map(outcome).collect(),
+            further_jobs,
+            recording,
+        })
     }
 
     async fn leader(&self) -> Result<Option<String>> {
@@ -224,16 +240,12 @@ impl<'a> Trial<'a> {
         Ok(segments)
     }
 
-    fn own_segments(&self) -> Vec<SegmentId> {
-        self.cluster.state.emulators.iter().map(|it| it.segment).collect()
-    }
-
     /// Until now, for each of this machine's segments.
     fn churns(&self) -> Result<Vec<Churn>> {
         let unix_s = |at_s: f64| self.plan.close.unix_s as f64 + at_s;
         let struck = |node: &str| self.falls.iter().find(|it| it.strike.node == node).map(|it| unix_s(it.fell_s));
         let of = |segment| Churn::of(self.cluster, segment, unix_s(self.opened_s)..f64::INFINITY, struck);
-        self.own_segments().into_iter().map(of).collect()
+        self.cluster.state.segments().into_iter().map(of).collect()
     }
 
     async fn tell_so_far(&mut self) -> Result<()> {
