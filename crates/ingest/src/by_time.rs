@@ -4,21 +4,20 @@ mod offer;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::pin::pin;
 
 use futures::channel::mpsc;
-use futures::future::{OptionFuture, maybe_done};
+use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::sync::{SemaphorePermit, watch};
 use xorcast_catalog::input::{Spills, Word};
 use xorcast_catalog::{Delivered, Delivery, File, Position, Refusal, Route, Source};
 use xorcast_model::engine::{EngineError, FileNotes, TableInfo, Timed};
 use xorcast_model::writes::too_many_bad_rows;
-use xorcast_model::{Blob, CheckedPath, Digest, IntakeRules, Moment, Object, Window, cbor};
+use xorcast_model::{Blob, CheckedPath, Digest, IntakeRules, Moment, Object, Window};
 use xorcast_net::Urgency;
 
 use crate::history::{self, Lane};
-use crate::unlisted::{FileKey, PassName, output_of};
+use crate::unlisted::Reading;
 use crate::{Digests, Filled, Ingester, PUTS_AT_ONCE_MAX, Packer, Result, late_rows, plausible_windows};
 
 /// A year's history goes into the log in several entries.
@@ -102,7 +101,7 @@ pub struct Pass {
     pub outcome: std::result::Result<(), EngineError>,
     /// A stream's, to be listed with the rows.
     pub word: Option<Word>,
-    wanted: RangeInclusive<Window>,
+    pub(crate) wanted: RangeInclusive<Window>,
     pub(crate) objects: Vec<(Window, Object)>,
     /// The log had come this far before they were stored.
     pub(crate) stored_after: Position,
@@ -166,42 +165,13 @@ impl TimedFile<'_> {
         lane: Lane,
         digests: impl Future<Output = std::result::Result<Digests, E>>,
     ) -> Result<Option<(Pass, std::result::Result<Digests, E>)>> {
-        let wanted = history::first_pass(lane, self.plausible(), self.now_unix_s, self.table.window_s);
-        let (pass, digests) = self.store_once(lane, None, wanted, self.position, digests).await?;
+        let (pass, digests) = self.store_once(self.first_pass(lane), self.position, digests).await?;
         Ok(digests.map(|digests| (pass, digests)))
     }
 
-    /// `lane` is `None` for a file that goes under one window, whole.
-    pub(crate) fn key(&self, lane: Option<Lane>) -> FileKey {
-        let Self { ingester, table, source, route, pushed_for, name, .. } = self;
-        let reading = (&table.definition, ingester.definition_for(table));
-        let is_history = lane.map(|it| it == Lane::History);
-        Digest::of(&cbor::encode(&(reading, source, route, pushed_for, name, is_history)))
-    }
-
-    /// Makes a pass, unless an earlier try has made it.
-    async fn store_once<E>(
-        &self,
-        lane: Lane,
-        through: Option<Window>,
-        wanted: RangeInclusive<Window>,
-        position: Position,
-        digests: impl Future<Output = std::result::Result<Digests, E>>,
-    ) -> Result<(Pass, Option<std::result::Result<Digests, E>>)> {
-        let (name, unlisted) = (PassName { file: self.key(Some(lane)), through }, &self.ingester.turns.unlisted);
-        let (_turn, mut digests) = (unlisted.turn(name.file).await, pin!(maybe_done(digests)));
-        // Rows that were refused for lying too far ahead may not by now.
-        let still_holds = |it: &Pass| it.wanted == wanted || it.tally.flaw(&self.name).is_none();
-        if let Some(pass) =
-            self.ingester.stored_before(self.table, name, position, digests.as_mut()).await.filter(still_holds)
-        {
-            (self.check_is_unchanged)()?;
-            return Ok((pass, Some(output_of(digests).await)));
-        }
-        let (pass, digests) = self.store_pass(lane, wanted, output_of(digests)).await?;
-        let pass = Pass { stored_after: position, read_at: self.ingester.read_at(), ..pass };
-        digests.iter().flatten().for_each(|&digests| unlisted.keep(name, digests, &pass));
-        Ok((pass, digests))
+    fn first_pass(&self, lane: Lane) -> Reading {
+        let wanted = history::first_pass(lane, self.plausible(), self.now_unix_s, self.table.window_s);
+        Reading::ByTime { lane, wanted, is_first: true }
     }
 
     /// Stores the file in whichever lane takes it, and fails if it cannot be read. Also gives its turn in that lane.
@@ -263,8 +233,8 @@ impl TimedFile<'_> {
                 if !unlisted.is_empty() && unlisted.range(wanted.clone()).next().is_none() {
                     wanted = history::next_pass(&unlisted);
                     let (position, digests) = (self.later_position().await?, async { Result::Ok(digests) });
-                    let (pass, _) =
-                        self.store_once(Lane::History, Some(*wanted.end()), wanted.clone(), position, digests).await?;
+                    let reading = Reading::ByTime { lane: Lane::History, wanted: wanted.clone(), is_first: false };
+                    let (pass, _) = self.store_once(reading, position, digests).await?;
                     (objects, stored_after) = pass.outcome.map(|()| (pass.objects, pass.stored_after))?;
                 }
                 let file = |rows| File {
@@ -336,10 +306,11 @@ impl TimedFile<'_> {
     }
 
     /// Reads the file once, and stores its rows of the `wanted` windows.
-    async fn store_pass<T>(
+    pub(crate) async fn store_pass<T>(
         &self,
         lane: Lane,
         wanted: RangeInclusive<Window>,
+        position: Position,
         meanwhile: impl Future<Output = T>,
     ) -> Result<(Pass, Option<T>)> {
         let (sender, filled) = match lane {
@@ -361,7 +332,7 @@ impl TimedFile<'_> {
         };
         let objects = filled.map(put).buffered(PUTS_AT_ONCE_MAX).try_concat();
         let read = async {
-            let pass = self.read(lane, wanted, sender, note_newest).await;
+            let pass = self.read(lane, wanted, position, sender, note_newest).await;
             let result = OptionFuture::from((!pass.tally.is_history).then_some(meanwhile)).await;
             Ok((pass, result))
         };
@@ -374,12 +345,13 @@ impl TimedFile<'_> {
         &self,
         lane: Lane,
         wanted: RangeInclusive<Window>,
+        position: Position,
         sender: mpsc::UnboundedSender<Filled>,
         newest: watch::Sender<Window>,
     ) -> Pass {
         let (engine, definition) = (self.ingester.engine.clone(), self.ingester.definition_for(self.table));
         let (scratch, path, name) = (self.ingester.scratch.for_job(), self.path.clone(), self.name.clone());
-        let (plausible, rules, position) = (self.plausible(), self.table.intake, self.position);
+        let (plausible, rules) = (self.plausible(), self.table.intake);
         let is_repeat = self.ingester.first_reading().is_some_and(|first| first.windows.is_some());
         let first_live = Moment::new(self.now_unix_s * 1000, self.table.window_s).closed;
         let mut gauge = history::Gauge::new(first_live);

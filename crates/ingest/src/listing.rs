@@ -7,7 +7,7 @@ use xorcast_catalog::input::Command;
 use xorcast_catalog::{Applied, Delivered, Delivery, File, Intake, Position, Rule, Stamp};
 use xorcast_model::Digest;
 use xorcast_model::engine::TableInfo;
-use xorcast_vault::Protection;
+use xorcast_vault::{Far, Protection};
 
 use crate::{Error, Ingester, Result};
 
@@ -59,7 +59,7 @@ impl Ingester {
     pub async fn list(&self, table: &TableInfo, mut delivery: Delivery) -> Result<Delivered> {
         let _offer = self.live.offer(table, &delivery);
         let objects = Vec::from_iter(delivery.parts.iter().flat_map(|(_, file)| &file.objects).map(|it| it.id));
-        let delivered = self.list_once(&table.name, &mut delivery).await.map_err(|error| self.explain(error))?;
+        let delivered = self.list_once(table, &mut delivery).await.map_err(|error| self.explain(error))?;
         if delivery.is_complete {
             self.forget_stored(objects);
         }
@@ -69,8 +69,11 @@ impl Ingester {
 
     /// A file that comes again is often one that was lost. So an earlier delivery stands for this one only if its
     /// keepers confirm it, and otherwise these objects take its place.
-    async fn list_once(&self, table: &str, delivery: &mut Delivery) -> Result<Delivered> {
-        self.vault.secure_input(delivery.parts.iter_mut().flat_map(|(_, file)| &mut file.objects).collect()).await?;
+    async fn list_once(&self, table: &TableInfo, delivery: &mut Delivery) -> Result<Delivered> {
+        let (table, far) = (&table.name, Far::of_rows(table));
+        self.vault
+            .secure_input(delivery.parts.iter_mut().flat_map(|(_, file)| &mut file.objects).collect(), far)
+            .await?;
         let (mut is_new, mut was_reread) = (false, false);
         loop {
             let Applied::Delivered(delivered) = self.take_in(table, Intake::Deliver(delivery.clone())).await? else {
@@ -78,8 +81,10 @@ impl Ingester {
             };
             is_new |= delivered.is_new;
             was_reread |= delivered.was_reread;
-            if delivered.earlier.is_empty() || self.vault.is_confirmed(&delivered.earlier, Protection::Shards).await {
-                self.check_is_stored(Vec::from_iter(delivery.parts.iter().map(|(_, file)| file))).await?;
+            if delivered.earlier.is_empty()
+                || self.vault.is_confirmed(&delivered.earlier, Protection::Shards, far).await
+            {
+                self.check_is_stored(Vec::from_iter(delivery.parts.iter().map(|(_, file)| file)), far).await?;
                 return Ok(Delivered { is_new, was_reread, ..delivered });
             }
             if !delivery.replaces.is_empty() {
@@ -89,7 +94,7 @@ impl Ingester {
                 ));
             }
             // They may be from an earlier listing, and swept since. What is listed now may only be short.
-            if !self.vault.is_still_stored(delivery.parts.iter().flat_map(|(_, file)| &file.objects)).await {
+            if !self.vault.is_still_stored(delivery.parts.iter().flat_map(|(_, file)| &file.objects), far).await {
                 return Err(Error::unavailable("the file's keepers do not confirm it: send it again"));
             }
             delivery.replaces.extend(delivered.earlier.iter().map(|object| object.id));
@@ -106,23 +111,23 @@ impl Ingester {
         seen: Position,
         by: Stamp,
     ) -> Result<bool> {
-        self.vault.secure_input(files.iter_mut().flat_map(|file| &mut file.objects).collect()).await?;
+        self.vault.secure_input(files.iter_mut().flat_map(|file| &mut file.objects).collect(), None).await?;
         let set_aside_rows = (bad_rows > 0 && self.catalog.rules().has(Rule::SetAsideCounts)).then_some(bad_rows);
         let load = Command::LoadLookup { table: table.to_owned(), files: files.to_vec(), seen, by, set_aside_rows };
         let applied = self.propose(xorcast_catalog::Command::from(load).as_of(seen), &BTreeSet::new()).await?;
-        self.check_is_stored(files.iter().collect()).await?;
+        self.check_is_stored(files.iter().collect(), None).await?;
         Ok(applied == Applied::Changed)
     }
 
     /// Keepers may be wiped or sweep while a file is on its way to the log, and no survey sees that. So they are asked
     /// after the listing: whatever they lose from then on is seen.
-    async fn check_is_stored(&self, files: Vec<&File>) -> Result<()> {
+    async fn check_is_stored(&self, files: Vec<&File>, far: Option<Far>) -> Result<()> {
         let objects = Vec::from_iter(files.into_iter().flat_map(|file| &file.objects));
         let lost = || {
             Error::unavailable(
                 "the file is listed, but its keepers do not confirm it: send it again under the same name",
             )
         };
-        self.vault.is_still_stored(objects).await.then_some(()).ok_or_else(lost)
+        self.vault.is_still_stored(objects, far).await.then_some(()).ok_or_else(lost)
     }
 }

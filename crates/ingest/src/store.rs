@@ -2,12 +2,10 @@
 
 use std::io::ErrorKind::{IsADirectory, NotFound, NotSeekable, PermissionDenied};
 use std::os::unix::fs::MetadataExt;
-use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::mpsc;
-use futures::future::maybe_done;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::Position;
@@ -18,7 +16,7 @@ use xorcast_net::Urgency;
 use xorcast_vault::{Freshness, VaultError};
 
 use crate::history::urgency;
-use crate::unlisted::{PassName, output_of};
+use crate::unlisted::Reading;
 use crate::{Digests, Error, Filled, Ingester, Packer, Pass, Result, Tally, TimedFile, topic};
 
 pub const PUTS_AT_ONCE_MAX: usize = 4;
@@ -59,29 +57,32 @@ pub struct StoredFile {
     pub stored_after: Position,
 }
 
+/// What came of storing all rows of a file under one window.
+pub(crate) struct AllRows {
+    pub tally: Tally,
+    pub objects: Vec<(Window, Object)>,
+    pub spills: Spills,
+}
+
 impl TimedFile<'_> {
     /// Stores all of it under one window, unless an earlier try has. The log then knows to which others its rows belong.
     pub async fn store_whole(&self, window: Window, delivery: &Delivery) -> Result<StoredFile> {
-        let (Self { ingester, table, position, .. }, name) = (self, PassName { file: self.key(None), through: None });
-        let turn = ingester.turns.unlisted.turn(name.file).await;
-        let mut digests = pin!(maybe_done(ingester.digests_of(delivery)));
-        let (mut pass, digests) = match ingester.stored_before(table, name, *position, digests.as_mut()).await {
-            Some(pass) => (pass, output_of(digests).await?),
-            None => {
-                let (mut pass, digests) = ingester.store_all(table, window, delivery, output_of(digests)).await?;
-                (pass.stored_after, pass.read_at) = (*position, ingester.read_at());
-                (self.check_is_unchanged)()?;
-                ingester.turns.unlisted.keep(name, digests, &pass);
-                (pass, digests)
-            }
-        };
-        drop(turn);
+        let Self { ingester, table, position, .. } = self;
+        let (mut pass, digests) =
+            self.store_once(Reading::Whole(window), *position, ingester.digests_of(delivery)).await?;
+        let digests = digests.expect("only a pass by time is broken off")?;
         if !pass.spills.is_empty() {
             let note =
                 Command::NoteSpills { table: table.name.clone(), window, spills: std::mem::take(&mut pass.spills) };
             ingester.propose(note.into(), &pass.objects.iter().map(|it| it.1.id).collect()).await?;
         }
-        ingester.file_of(delivery, pass, digests)
+        let Pass { tally, objects, stored_after, .. } = pass;
+        Ok(StoredFile {
+            file: ingester.file_of(delivery, &tally, objects, digests)?,
+            digests: Digests { unpacked: tally.unpacked, row_digest: tally.row_digest, ..digests },
+            bad_rows: tally.bad_rows,
+            stored_after,
+        })
     }
 }
 
@@ -98,23 +99,25 @@ impl Ingester {
         })
     }
 
-    /// The window only picks the cell.
-    pub async fn store_lookup(&self, table: &TableInfo, window: Window, delivery: Delivery) -> Result<StoredFile> {
-        let (pass, digests) = self.store_all(table, window, &delivery, self.digests_of(&delivery)).await?;
-        self.file_of(&delivery, pass, digests)
+    /// The window only picks the cell. Also gives how many bad rows were left out.
+    pub async fn store_lookup(&self, table: &TableInfo, window: Window, delivery: Delivery) -> Result<(File, u64)> {
+        let (AllRows { tally, objects, .. }, digests) =
+            self.store_all(table, window, &delivery.name, &delivery.path, self.digests_of(&delivery)).await?;
+        Ok((self.file_of(&delivery, &tally, objects, digests?)?, tally.bad_rows))
     }
 
-    async fn store_all(
+    pub(crate) async fn store_all<T>(
         &self,
         table: &TableInfo,
         window: Window,
-        delivery: &Delivery,
-        digests: impl Future<Output = Result<Digests>>,
-    ) -> Result<(Pass, Digests)> {
+        name: &str,
+        path: &CheckedPath,
+        meanwhile: impl Future<Output = T>,
+    ) -> Result<(AllRows, T)> {
         let (sender, filled) = self.turn_to_parse().await;
         let mut packer = Packer::new(self.scratch.for_job(), window, sender);
-        let (engine, definition, Delivery { name, path, .. }) =
-            (self.engine.clone(), self.definition_for(table), delivery.clone());
+        let (engine, definition) = (self.engine.clone(), self.definition_for(table));
+        let (name, path) = (name.to_owned(), path.clone());
         let parse = self.cpu.heavy(move || {
             let mut spills = Spills::default();
             let mut note = |own| {
@@ -131,26 +134,25 @@ impl Ingester {
         let puts = filled.map(|filled| urgency.scope(self.put(table, filled, is_urgent)));
         let objects = puts.buffered(PUTS_AT_ONCE_MAX).try_concat();
         // The hashing comes after the parsing, so that it hides behind the broadcast.
-        let read = async { Ok((parse.await?, digests.await?)) };
-        let (((FileRead { rows, bad_rows, unpacked, row_digest }, spills), digests), objects) =
+        let read = async { Ok((parse.await?, meanwhile.await)) };
+        let (((FileRead { rows, bad_rows, unpacked, row_digest }, spills), result), objects) =
             futures::try_join!(read, objects)?;
         let mut tally = Tally::default();
         (tally.rows, tally.bad_rows, tally.unpacked, tally.row_digest) =
             ([(window, rows)].into(), bad_rows, unpacked, row_digest);
-        let mut pass = Pass::new(tally, window..=window, 0);
-        (pass.objects, pass.spills) = (objects, spills);
-        Ok((pass, digests))
+        Ok((AllRows { tally, objects, spills }, result))
     }
 
-    fn file_of(&self, delivery: &Delivery, pass: Pass, digests: Digests) -> Result<StoredFile> {
-        let (Pass { tally, objects, stored_after, .. }, node, segment) = (pass, self.link.id(), self.segment()?);
-        let (name, objects) = (delivery.name.clone(), objects.into_iter().map(|(_, object)| object).collect());
-        Ok(StoredFile {
-            file: File { node, segment, name, content: digests.blake3, rows: tally.good_rows(), objects },
-            digests: Digests { unpacked: tally.unpacked, row_digest: tally.row_digest, ..digests },
-            bad_rows: tally.bad_rows,
-            stored_after,
-        })
+    fn file_of(
+        &self,
+        delivery: &Delivery,
+        tally: &Tally,
+        objects: Vec<(Window, Object)>,
+        digests: Digests,
+    ) -> Result<File> {
+        let (node, segment, name) = (self.link.id(), self.segment()?, delivery.name.clone());
+        let objects = objects.into_iter().map(|(_, object)| object).collect();
+        Ok(File { node, segment, name, content: digests.blake3, rows: tally.good_rows(), objects })
     }
 
     pub fn segment(&self) -> Result<SegmentId> {

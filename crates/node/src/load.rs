@@ -13,6 +13,7 @@ use xorcast_ingest::{Delivery, Digests, TimedFile};
 use xorcast_model::engine::TableInfo;
 use xorcast_model::{Digest, NodeId, cbor};
 use xorcast_net::Class;
+use xorcast_vault::Far;
 
 use crate::feeds::{check_source_name, parse_window};
 use crate::push::{Listed, Pushed, check_file_name};
@@ -318,7 +319,9 @@ impl Node {
                 continue;
             }
             let files = entries.iter_mut().flat_map(|it| &mut it.parts);
-            self.vault.secure_input(files.flat_map(|(_, file)| &mut file.objects).collect()).await?;
+            self.vault
+                .secure_input(files.flat_map(|(_, file)| &mut file.objects).collect(), Far::of_rows(&info))
+                .await?;
             self.stage.0.lock().entry(key).and_modify(|it| it.entries.clone_from(&entries));
             all.append(&mut entries);
         }

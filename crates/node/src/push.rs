@@ -7,7 +7,7 @@ use xorcast_catalog::{Delivered, File, FirstReading, NAME_BYTES_MAX, Position, R
 use xorcast_ingest::{Delivery, Digests, FILES_AT_ONCE_MAX, Ingester, Lane, StoredFile, TimedFile, check_start};
 use xorcast_model::Window;
 use xorcast_model::engine::{FileNotes, TableInfo};
-use xorcast_vault::Protection;
+use xorcast_vault::{Far, Protection};
 
 use crate::api::Acknowledged;
 use crate::feeds::check_source_name;
@@ -242,7 +242,9 @@ impl Node {
                 _ if notes.has_optional_column || listed.node != node || file.table.intake.bad_rows_ppm > 0 => {
                     store().await?
                 }
-                digests if self.vault.is_confirmed(&listed.objects, Protection::Shards).await => {
+                digests
+                    if self.vault.is_confirmed(&listed.objects, Protection::Shards, Far::of_rows(file.table)).await =>
+                {
                     StoredFile { file: listed, digests, bad_rows: 0, stored_after: file.position }
                 }
                 _ => store().await?,
@@ -292,7 +294,7 @@ impl Node {
             let _turn = ingest.admit(Lane::Live).await;
             let check_is_unchanged = pushed.delivery.watch();
             let notes = pushed.examine(&ingest, table, None).await?;
-            let StoredFile { file, bad_rows, .. } = ingest.store_lookup(table, LOOKUP_WINDOW, pushed.delivery).await?;
+            let (file, bad_rows) = ingest.store_lookup(table, LOOKUP_WINDOW, pushed.delivery).await?;
             check_is_unchanged()?;
             Result::Ok((file, (notes, bad_rows)))
         };
@@ -333,7 +335,7 @@ impl Node {
             return Ok(());
         };
         let old: Vec<_> = loaded.files.iter().flat_map(|file| file.objects.clone()).collect();
-        if self.vault.is_confirmed(&old, Protection::Shards).await {
+        if self.vault.is_confirmed(&old, Protection::Shards, None).await {
             return Ok(());
         }
         let mut reread = Vec::new();
@@ -345,11 +347,11 @@ impl Node {
             let then = TableInfo { definition: definition.ok_or_else(table_has_changed)?, ..table.clone() };
             for (delivery, File { name, .. }) in sent.into_iter().zip(loaded.files) {
                 let delivery = Delivery { name, ..delivery };
-                reread.push(self.ingester().store_lookup(&then, LOOKUP_WINDOW, delivery).await?.file);
+                reread.push(self.ingester().store_lookup(&then, LOOKUP_WINDOW, delivery).await?.0);
             }
             &mut reread
         };
-        self.vault.secure_input(files.iter_mut().flat_map(|file| &mut file.objects).collect()).await?;
+        self.vault.secure_input(files.iter_mut().flat_map(|file| &mut file.objects).collect(), None).await?;
         let restore = input::Command::RestoreLookup { table: table.name.clone(), version, files: files.to_vec() };
         self.propose(restore.into()).await.map(drop)
     }

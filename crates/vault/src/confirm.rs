@@ -5,18 +5,17 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
-use futures::stream::BoxStream;
+use futures::stream::{BoxStream, Fuse};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 use xorcast_model::{Keeper, NodeId, Object, ObjectId, wire};
 use xorcast_net::{Class, Incarnation, Lateness, Link};
 
 use crate::keeper::{reply, serve_typed};
 use crate::shelf::Shelf;
-use crate::{Protection, ROLL_CALL, Vault, VaultError, margin};
+use crate::{Far, Protection, ROLL_CALL, Vault, VaultError, margin};
 
 /// Longer than the link takes to see that a paused box is down.
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(1);
@@ -57,6 +56,55 @@ pub struct Audit {
 
 /// Whether a keeper has each of its packs.
 type Words = Vec<((ObjectId, NodeId), bool)>;
+
+type IsLost<'a> = &'a dyn Fn(NodeId) -> bool;
+
+/// What a put gives an object.
+#[derive(Clone, Copy)]
+struct Promise<'a> {
+    vault: &'a Vault,
+    protection: Protection,
+    boxes_needed: usize,
+    far: Option<Far>,
+}
+
+impl Promise<'_> {
+    /// Whether it can be read, and without any one segment if its table asks for that.
+    fn is_at_hand(&self, object: &Object, is_lost: IsLost) -> bool {
+        margin(object, is_lost) >= 0 && !(self.far == Some(Far::Input) && self.vault.is_unspread(object, None, is_lost))
+    }
+
+    fn is_kept(&self, object: &Object, is_lost: IsLost) -> bool {
+        margin(object, is_lost) >= self.boxes_needed as i32 - 1
+            && self.far.is_none_or(|far| self.vault.has_its_far_shards(object, far, is_lost))
+    }
+}
+
+/// What keepers have said so far.
+struct Hearing<'a> {
+    objects: &'a [Object],
+    answers: Fuse<BoxStream<'a, Words>>,
+    words: BTreeMap<(ObjectId, NodeId), bool>,
+}
+
+impl<'a> Hearing<'a> {
+    /// Listens until each object has enough without the keepers that have not confirmed it. Gives those that never do.
+    async fn until(&mut self, is_enough: impl Fn(&Object, IsLost) -> bool) -> Vec<&'a Object> {
+        let mut short = Vec::from_iter(self.objects);
+        loop {
+            short.retain(|object| !is_enough(object, &|node| self.word(object, node) != Some(true)));
+            if short.is_empty() {
+                return short;
+            }
+            let Some(words) = self.answers.next().await else { return short };
+            self.words.extend(words);
+        }
+    }
+
+    fn word(&self, object: &Object, keeper: NodeId) -> Option<bool> {
+        self.words.get(&(object.id, keeper)).copied()
+    }
+}
 
 pub fn serve(link: &Link, shelf: &Arc<Shelf>) {
     let (shelf, run) = (shelf.clone(), link.incarnation(link.id()));
@@ -122,72 +170,47 @@ impl Vault {
         self.words(objects, Look::Memory, CONFIRMATION_WAIT).concat().await.into_iter().collect()
     }
 
-    /// Whether every object can be read from keepers that confirm their packs now, and lacks nothing of the margin
-    /// that `put` gave it but the boxes that are down. A keeper that is up and does not answer in time counts as lost.
-    pub async fn is_confirmed(&self, objects: &[Object], protection: Protection) -> bool {
-        let wanted = self.boxes_needed(protection) as i32 - 1;
-        let is_enough = |object: &Object, is_unconfirmed: &dyn Fn(NodeId) -> bool| {
-            margin(object, is_unconfirmed) >= 0
-                && margin(object, |node| is_unconfirmed(node) && self.0.link.is_up(node)) >= wanted
+    /// Whether every object is at hand by keepers that confirm their packs now, and lacks nothing that `put` gave it but the
+    /// boxes that are down. A keeper that is up and does not answer in time counts as lost.
+    pub async fn is_confirmed(&self, objects: &[Object], protection: Protection, far: Option<Far>) -> bool {
+        let (objects, promise) = (wholes(objects), self.promise(protection, far));
+        let is_enough = |object: &Object, is_unconfirmed: IsLost| {
+            promise.is_at_hand(object, is_unconfirmed)
+                && promise.is_kept(object, &|node| is_unconfirmed(node) && self.0.link.is_up(node))
         };
-        self.shortfalls(&wholes(objects), Look::Disk, is_enough).await.is_empty()
+        self.hearing(&objects, Look::Disk, CONFIRMATION_WAIT).until(is_enough).await.is_empty()
     }
 
     /// For input that the log has just listed, and that is to be acknowledged. No survey has looked after it until now.
     ///
-    /// Every object must be readable from keepers that confirm it, and those that lack it must leave it its margin. A
+    /// Every object must be at hand by keepers that confirm it, and those that lack it must leave it what `put` gave it. A
     /// keeper that is far behind the others is one of the s faults, and is not waited for.
-    pub async fn is_still_stored<'a>(&self, objects: impl IntoIterator<Item = &'a Object>) -> bool {
-        let mut objects = wholes(objects);
+    pub async fn is_still_stored<'a>(&self, objects: impl IntoIterator<Item = &'a Object>, far: Option<Far>) -> bool {
+        let (mut objects, promise) = (wholes(objects), self.promise(Protection::Shards, far));
         objects.retain(|object| self.0.holds.age(object.id).is_none_or(|age| age >= PUT_CONFIRMS_FOR));
-        let least_margin = |is_lost: &dyn Fn((ObjectId, NodeId)) -> bool| {
-            objects.iter().map(|object| margin(object, |node| is_lost((object.id, node)))).min().unwrap_or(i32::MAX)
-        };
-        let (began, s) = (Instant::now(), i32::from(self.0.config.s));
-        let mut answers = self.words(&objects, Look::Memory, AUDIT_WAIT);
-        let (mut words, mut confirmed_margin) = (BTreeMap::new(), least_margin(&|_| true));
-        let mut grace = pin!(OptionFuture::from(None));
-        while confirmed_margin < s {
-            tokio::select! { biased;
-                answer = answers.next() => match answer {
-                    Some(answer) => words.extend(answer),
-                    None => break,
-                },
-                Some(()) = &mut grace => break,
-            }
-            let was_readable = confirmed_margin >= 0;
-            confirmed_margin = least_margin(&|pack| words.get(&pack) != Some(&true));
-            if confirmed_margin >= 0 && !was_readable {
-                grace.set(Some(sleep(began.elapsed() + LAGGARD_GRACE)).into());
-            }
+        let (began, mut hearing) = (Instant::now(), self.hearing(&objects, Look::Memory, AUDIT_WAIT));
+        if !hearing.until(|object, is_lost| promise.is_at_hand(object, is_lost)).await.is_empty() {
+            return false;
         }
-        confirmed_margin >= 0 && least_margin(&|pack| words.get(&pack) == Some(&false)) >= s
+        let all_is_kept = hearing.until(|object, is_lost| promise.is_kept(object, is_lost));
+        _ = timeout(began.elapsed() + LAGGARD_GRACE, all_is_kept).await;
+        objects.iter().all(|object| promise.is_kept(object, &|node| hearing.word(object, node) == Some(false)))
     }
 
-    /// Whether input that was put a while ago is short of the margin that `put` gave it, by keepers that are down or say that
-    /// they lack it. One that is only late does not count, so this is no confirmation. Input that `survives_segment` was given
-    /// no keeper that it can spare.
-    pub async fn has_lost_margin(&self, objects: Vec<&Object>, survives_segment: bool) -> bool {
-        let (objects, wanted) = (wholes(objects), self.boxes_needed(Protection::Shards) as i32 - 1);
-        let is_short = |is_lost: &dyn Fn(ObjectId, NodeId) -> bool| {
-            objects.iter().any(|object| {
-                margin(object, |node| is_lost(object.id, node)) < wanted
-                    || survives_segment && packs_of(object).any(|(id, keeper)| is_lost(id, keeper.node))
-            })
-        };
-        let (mut answers, mut words) = (self.words(&objects, Look::Memory, AUDIT_WAIT), BTreeMap::new());
-        while is_short(&|id, node| words.get(&(id, node)) != Some(&true))
-            && let Some(answer) = answers.next().await
-        {
-            words.extend(answer);
-        }
-        is_short(&|id, node| words.get(&(id, node)).map_or(!self.0.link.is_up(node), |has| !has))
+    /// Whether input that was put a while ago is short of what `put` gave it, by keepers that are down or say that they lack
+    /// it. One that is only late does not count, so this is no confirmation.
+    pub async fn has_lost_margin(&self, objects: Vec<&Object>, far: Option<Far>) -> bool {
+        let (objects, promise) = (wholes(objects), self.promise(Protection::Shards, far));
+        let mut hearing = self.hearing(&objects, Look::Memory, AUDIT_WAIT);
+        let doubted = hearing.until(|object, is_lost| promise.is_kept(object, is_lost)).await;
+        let is_lost = |object, node| hearing.word(object, node).map_or(!self.0.link.is_up(node), |has| !has);
+        doubted.into_iter().any(|object| !promise.is_kept(object, &|node| is_lost(object, node)))
     }
 
     /// Makes up for the packs that a slow file's first objects have lost, so that the log lists none that is short.
-    pub async fn secure_input(&self, mut objects: Vec<&mut Object>) -> Result<(), VaultError> {
+    pub async fn secure_input(&self, mut objects: Vec<&mut Object>, far: Option<Far>) -> Result<(), VaultError> {
         objects.retain(|object| self.0.holds.age(object.id).is_some_and(|age| age >= SLOW_FILE_TIME));
-        self.secure(objects, Protection::Shards, self.boxes_needed(Protection::Shards), Look::Memory).await
+        self.secure(objects, self.promise(Protection::Shards, far), Look::Memory).await
     }
 
     /// Returns once keepers have just confirmed, or stored anew, all the copies that `put` gives an output, and enough
@@ -198,7 +221,8 @@ impl Vault {
         let copies = self.boxes_needed(Protection::Copies).max(usize::from(s) + 1);
         let objects = output.parts.iter_mut().map(|part| &mut part.object);
         let objects = objects.filter(|object| !self.is_just_put(object, copies)).collect();
-        self.secure(objects, Protection::Copies, copies, Look::Disk).await
+        self.secure(objects, Promise { boxes_needed: copies, ..self.promise(Protection::Copies, None) }, Look::Disk)
+            .await
     }
 
     /// Some box has put this part, and began no earlier than `began`.
@@ -215,51 +239,38 @@ impl Vault {
             && self.is_protected_on(object, Protection::Copies, copies, |node| !self.0.link.is_up(node))
     }
 
-    async fn secure(
-        &self,
-        mut parts: Vec<&mut Object>,
-        protection: Protection,
-        boxes_needed: usize,
-        look: Look,
-    ) -> Result<(), VaultError> {
-        let objects = wholes(parts.iter().map(|part| &**part));
-        let is_enough = |object: &Object, is_unconfirmed: &dyn Fn(NodeId) -> bool| {
-            self.is_in_place(object, protection, boxes_needed, is_unconfirmed)
+    async fn secure(&self, mut parts: Vec<&mut Object>, promise: Promise<'_>, look: Look) -> Result<(), VaultError> {
+        let (objects, Promise { protection, far, boxes_needed, .. }) = (wholes(parts.iter().map(|it| &**it)), promise);
+        let is_enough = |object: &Object, is_unconfirmed: IsLost| {
+            promise.is_kept(object, is_unconfirmed)
+                && self.is_in_place(object, protection, boxes_needed, is_unconfirmed)
         };
-        let restore = async |(index, lost): (usize, BTreeSet<NodeId>)| {
-            lost.iter().for_each(|&node| self.0.link.note_late(node, Lateness::Costly));
-            let restored =
-                self.restore_whole(&objects[index], protection, None, boxes_needed, |node| lost.contains(&node));
-            Ok::<_, VaultError>((index, restored.await?))
+        let mut hearing = self.hearing(&objects, look, CONFIRMATION_WAIT);
+        let short = hearing.until(is_enough).await;
+        let restore = |object| {
+            let keepers = packs_of(object).map(|(_, keeper)| keeper.node);
+            let lost = BTreeSet::from_iter(keepers.filter(|&node| hearing.word(object, node) != Some(true)));
+            async move {
+                lost.iter().for_each(|&node| self.0.link.note_late(node, Lateness::Costly));
+                let restored = self.restore_whole(object, protection, far, boxes_needed, |node| lost.contains(&node));
+                Ok::<_, VaultError>((object.id, restored.await?))
+            }
         };
-        let restores: Vec<_> = self.shortfalls(&objects, look, is_enough).await.into_iter().map(restore).collect();
+        let restores = Vec::from_iter(short.into_iter().map(restore));
+        drop(hearing);
         let restored: Vec<_> = stream::iter(restores).buffer_unordered(RESTORES_AT_ONCE).try_collect().await?;
-        for (index, whole) in restored {
-            parts.iter_mut().filter(|part| part.id == objects[index].id).for_each(|part| **part = part.within(&whole));
+        for (id, whole) in restored {
+            parts.iter_mut().filter(|part| part.id == id).for_each(|part| **part = part.within(&whole));
         }
         Ok(())
     }
 
-    /// Waits for keepers only until all objects have enough. Gives the others' indexes and unconfirmed keepers.
-    async fn shortfalls(
-        &self,
-        objects: &[Object],
-        look: Look,
-        is_enough: impl Fn(&Object, &dyn Fn(NodeId) -> bool) -> bool,
-    ) -> Vec<(usize, BTreeSet<NodeId>)> {
-        let mut answers = self.words(objects, look, CONFIRMATION_WAIT);
-        let (mut confirmed, mut short) = (BTreeSet::new(), Vec::from_iter(0..objects.len()));
-        while !short.is_empty()
-            && let Some(words) = answers.next().await
-        {
-            confirmed.extend(words.into_iter().filter_map(|(pack, is_kept)| is_kept.then_some(pack)));
-            short.retain(|&i| !is_enough(&objects[i], &|node| !confirmed.contains(&(objects[i].id, node))));
-        }
-        let unconfirmed = |object| {
-            let packs = packs_of(object).map(|(id, keeper)| (id, keeper.node));
-            packs.filter(|pack| !confirmed.contains(pack)).map(|(_, node)| node).collect()
-        };
-        short.into_iter().map(|i| (i, unconfirmed(&objects[i]))).collect()
+    fn promise(&self, protection: Protection, far: Option<Far>) -> Promise<'_> {
+        Promise { vault: self, protection, boxes_needed: self.boxes_needed(protection), far }
+    }
+
+    fn hearing<'a>(&'a self, objects: &'a [Object], look: Look, wait: Duration) -> Hearing<'a> {
+        Hearing { objects, answers: self.words(objects, look, wait).fuse(), words: BTreeMap::new() }
     }
 
     /// For each keeper, whether it has each of its packs. One that is silent for `wait` says nothing.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use xorcast_model::engine::TableInfo;
 use xorcast_model::{Grid, NodeId, Object, Placement, SegmentId};
 use xorcast_net::Lateness;
 
@@ -30,7 +31,24 @@ pub enum Far {
     Volume,
 }
 
+impl Far {
+    /// What its files are promised. A lookup table's far shards are placed where that can be done, and are no promise.
+    pub fn of_rows(table: &TableInfo) -> Option<Self> {
+        (table.intake.survives_segment && !table.is_lookup).then_some(Self::Input)
+    }
+}
+
 impl Vault {
+    /// Whether it outlasts a segment as well as its put left it, without its keepers that are `is_lost`.
+    pub(crate) fn has_its_far_shards(&self, object: &Object, far: Far, is_lost: impl Fn(NodeId) -> bool) -> bool {
+        if far == Far::Volume {
+            return self.is_spread_widely(object, is_lost);
+        }
+        let lacking = |segments: Vec<_>| self.lacking_far_shards(object, far, &segments);
+        lacking(self.segments_of(object, &is_lost)) <= lacking(self.segments_of(object, |_| false))
+            && !self.is_unspread(object, None, is_lost)
+    }
+
     /// Whether it can be read without its keepers that are `is_lost`, but not after the loss of some segment too. On a grid
     /// of one segment that counts only for a table which has asked for more.
     pub fn is_unspread(&self, object: &Object, far: Option<Far>, is_lost: impl Fn(NodeId) -> bool) -> bool {

@@ -121,7 +121,7 @@ impl Vault {
         if table.is_lookup {
             return self.put_lookup(chunks, window, design).await;
         }
-        let far = table.intake.survives_segment.then_some(Far::Input);
+        let far = Far::of_rows(table);
         self.put_with(chunks, Terms { far, ..Terms::of_input(&table.definition, window, design, fresh, is_urgent) })
             .await
     }

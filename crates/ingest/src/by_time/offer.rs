@@ -10,7 +10,6 @@ use xorcast_live::{Offer, first_recent, offer_key};
 use xorcast_model::Window;
 
 use super::TimedFile;
-use crate::unlisted::PassName;
 use crate::{Digests, Ingester, Lane, Pass, Result};
 
 impl TimedFile<'_> {
@@ -20,9 +19,8 @@ impl TimedFile<'_> {
         if let Some(offer) = self.ingester.live.find_offer(&self.table.name, &self.source, digests.sha256) {
             return Ok(Some(offer));
         }
-        let name = PassName { file: self.key(Some(Lane::Live)), through: None };
         let known = pin!(maybe_done(ready(Result::Ok(digests))));
-        let pass = match self.ingester.stored_before(self.table, name, self.position, known).await {
+        let pass = match self.stored_before(&self.first_pass(Lane::Live), self.position, known).await {
             Some(pass) => pass,
             None => self.store_for_a_while().await?,
         };
@@ -46,7 +44,7 @@ impl TimedFile<'_> {
         let ingester = &Ingester { passing, ..self.ingester.clone() };
         let (source, path, name) = (self.source.clone(), self.path.clone(), self.name.clone());
         let file = TimedFile { ingester, source, path, name, ..*self };
-        Ok(file.store_pass(Lane::Live, self.recent(), async {}).await?.0)
+        Ok(file.store_pass(Lane::Live, self.recent(), self.position, async {}).await?.0)
     }
 
     fn offer_stored(&self, listed_name: &str, digests: Digests, pass: &Pass) -> Result<Option<Offer>> {

@@ -10,7 +10,7 @@ use xorcast_catalog::{Applied, Command, Leadership, State};
 use xorcast_model::{Digest, NodeId, Object, Window, cbor, wire};
 use xorcast_net::Class;
 use xorcast_schedule::{LOOSE_WINDOWS, is_quiet_for};
-use xorcast_vault::margin;
+use xorcast_vault::{Far, margin};
 
 use super::writer::{Order, Written};
 use crate::services::WRITE_VOLUME;
@@ -177,7 +177,7 @@ impl Node {
         let volume = cbor::decode::<Written>(&reply).map_err(Error::unavailable)?.map_err(Error::unavailable)?;
         let (members, bytes) = (volume.members.len(), volume.objects.iter().map(|it| it.bytes).sum::<u64>());
         // It takes the place of sound outputs, and no survey has looked after its first objects since they were written.
-        if !self.vault.is_still_stored(&volume.objects).await {
+        if !self.vault.is_still_stored(&volume.objects, Some(Far::Volume)).await {
             return Err(Error::unavailable("their volume has lost pieces"));
         }
         match lead.propose(Command::AddVolume(volume)).await? {

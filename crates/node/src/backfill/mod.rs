@@ -15,6 +15,7 @@ use xorcast_catalog::{Applied, Command, Finished, Leadership, State, Submission}
 use xorcast_model::{Digest, NodeId, cbor, wire};
 use xorcast_net::Class;
 use xorcast_schedule::{backlog, backlog_windows};
+use xorcast_vault::Far;
 
 use self::worker::{Done, Order, Outcome};
 use crate::services::RUN_BATCH;
@@ -73,7 +74,7 @@ async fn run(node: &Node, lead: Leadership) {
                 left.extend(unfit);
                 let Some(volume) = volume else { return Ok(()) };
                 // It may have waited minutes for its turn, and no survey looks after it until it is listed.
-                if !node.vault.is_still_stored(&volume.objects).await {
+                if !node.vault.is_still_stored(&volume.objects, Some(Far::Volume)).await {
                     return Err(Error::unavailable("their volume has lost pieces"));
                 }
                 let unix_ms = node.best_unix_ms();

@@ -4,6 +4,7 @@ mod archive;
 mod backfills;
 mod backups;
 mod changes;
+mod far_shards;
 mod late_listings;
 mod lowered_s;
 mod monitoring;

@@ -49,7 +49,7 @@ async fn a_burst_of_small_files_takes_few_writes_and_survives_a_power_cut_and_s_
     assert!(cluster.disks.iter().all(|disk| pack_files(disk).len() <= 4), "{:?}", pack_files(&cluster.disks[0]));
     restart_all(&mut cluster).await;
     assert!(objects.iter().all(|object| object.placement.keepers.len() == BOXES));
-    assert!(cluster.vaults[0].is_confirmed(&objects, Protection::Shards).await);
+    assert!(cluster.vaults[0].is_confirmed(&objects, Protection::Shards, None).await);
     cluster.kill(13..BOXES);
     settle().await;
     for (n, object) in (0..).zip(&objects) {
@@ -73,7 +73,7 @@ async fn a_few_lasting_packs_do_not_keep_the_space_of_the_others() {
     restart_all(&mut cluster).await;
     sweep_all_but(&cluster, lasting).await;
     assert!(cluster.stored_bytes() < before / 5);
-    assert!(cluster.vaults[0].is_confirmed(lasting, Protection::Shards).await);
+    assert!(cluster.vaults[0].is_confirmed(lasting, Protection::Shards, None).await);
     assert_eq!(cluster.read(0, &lasting[1]).await, chunks(11, 3));
     sweep_all_but(&cluster, &[]).await;
     assert!(cluster.disks.iter().all(|disk| pack_files(disk).is_empty()));

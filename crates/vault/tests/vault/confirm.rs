@@ -82,13 +82,13 @@ async fn input_that_was_swept_on_its_way_to_the_log_is_not_stored_but_silence_is
     let mut cluster = Cluster::start(1, 5, 2, 2).await;
     let objects: [Object; 1] = [cluster.vaults[0].put(chunks(1, 30), INPUT).await.unwrap()];
     cluster.kill(3..5);
-    assert!(cluster.vaults[0].is_still_stored(&objects).await);
+    assert!(cluster.vaults[0].is_still_stored(&objects, None).await);
     for node in 1..5 {
         cluster.disks[node].wipe();
         cluster.restart(node).await;
     }
     settle().await;
-    assert!(!cluster.vaults[0].is_still_stored(&objects).await);
+    assert!(!cluster.vaults[0].is_still_stored(&objects, None).await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -58,7 +58,7 @@ async fn one_copy_is_written_and_jobs_are_told_who_has_lost_the_others() {
     assert_eq!((cold.placement.cell.design, lacking), (Design::Subsets { r: 1 }, 0));
     assert_held(&cluster, &cold, &chunks);
     assert_eq!(cluster.read(7, &object).await, chunks);
-    assert!(cluster.vaults[0].is_confirmed(&[object], Protection::Shards).await);
+    assert!(cluster.vaults[0].is_confirmed(&[object], Protection::Shards, None).await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -126,10 +126,10 @@ async fn only_packs_that_keepers_still_have_confirm_an_object() {
         let (objects, others) = (std::slice::from_ref(&object), Vec::from_iter(keepers(&object).split_off(&1)));
         let beyond_need = margin(&object, |_| false) as usize - 3;
         cluster.kill(others[..3].to_vec());
-        assert!(cluster.vaults[0].is_confirmed(objects, protection).await, "boxes that are down are excused");
+        assert!(cluster.vaults[0].is_confirmed(objects, protection, None).await, "boxes that are down are excused");
         cluster.kill(others.clone());
         let is_readable = margin(&object, |node| node != id(0)) >= 0;
-        assert_eq!(cluster.vaults[0].is_confirmed(objects, protection).await, is_readable);
+        assert_eq!(cluster.vaults[0].is_confirmed(objects, protection, None).await, is_readable);
         for (i, &node) in others.iter().enumerate() {
             if i <= beyond_need {
                 cluster.disks[node].wipe();
@@ -137,6 +137,6 @@ async fn only_packs_that_keepers_still_have_confirm_an_object() {
             cluster.restart(node).await;
         }
         settle().await;
-        assert!(!cluster.vaults[0].is_confirmed(objects, protection).await);
+        assert!(!cluster.vaults[0].is_confirmed(objects, protection, None).await);
     }
 }
