@@ -38,6 +38,9 @@ pub struct Args {
     /// The right answer's digest [default: that of expected.csv, or else of a reference run]
     #[arg(long, value_name = "HEX")]
     pub expect_sha256: Option<String>,
+    /// Time nothing, but check the provisional results that a run on several machines left in this JSON. Give all of its input
+    #[arg(long, value_name = "FILE", conflicts_with = "cluster")]
+    pub check: Option<PathBuf>,
     #[arg(long, value_enum, default_value_t)]
     pub workload: Workload,
     /// Rows to make [default: 5.05e6 for each box]

@@ -60,6 +60,9 @@ pub struct Summary {
     pub figures: BTreeMap<String, Spread>,
     #[serde(skip)]
     pub order: Vec<String>,
+    /// Answers that await their check.
+    #[serde(skip)]
+    pub unchecked: usize,
 }
 
 impl Run {
@@ -137,11 +140,16 @@ impl Summary {
             values.entry(name).or_default().push(value);
         }
         let figures = values.into_iter().map(|(name, values)| (name, Spread::of(values))).collect();
-        Self { shuffle, runs: runs.len(), figures, order }
+        Self { shuffle, runs: runs.len(), figures, order, unchecked: 0 }
     }
 
     pub fn table(&self) -> String {
-        let title = format!("{:?} shuffle, {} runs, every answer right", self.shuffle, self.runs);
+        let verdict = if self.unchecked == 0 {
+            "every answer right".into()
+        } else {
+            format!("{} answers UNCHECKED", self.unchecked)
+        };
+        let title = format!("{:?} shuffle, {} runs, {verdict}", self.shuffle, self.runs);
         let row = |name: &String| {
             format!("  {name:<46}{:>10.2}{:>10.2}", self.figures[name].median, self.figures[name].worst)
         };

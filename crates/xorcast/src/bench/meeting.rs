@@ -91,6 +91,12 @@ impl Meeting {
         Ok(notes.into_iter().map(|(_, note)| note).collect())
     }
 
+    /// Takes one note for this machine, and returns those of all machines, in order.
+    pub async fn share_one<T: Serialize + DeserializeOwned>(&mut self, note: T) -> Result<Vec<T>> {
+        let notes = [Some(note)].into_iter().chain(self.here.iter().skip(1).map(|_| None)).collect();
+        Ok(self.share(notes).await?.into_iter().flatten().collect())
+    }
+
     /// Runs `work`, unless another machine stops first. Its boxes have then gone too.
     pub async fn unless_left<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
         tokio::select! { biased;
@@ -110,7 +116,7 @@ impl Meeting {
     }
 
     /// No box stops while a machine still needs the grid, and no new grid meets the old one's boxes.
-    pub async fn part(mut self, cluster: TemporaryCluster) -> Result<()> {
+    pub async fn part(&mut self, cluster: TemporaryCluster) -> Result<()> {
         self.wait_for_all().await?;
         drop(cluster);
         self.wait_for_all().await

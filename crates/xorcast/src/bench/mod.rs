@@ -66,6 +66,11 @@ pub async fn bench(args: Args) -> Result<()> {
         args.grid.nodes_per_segment.get_or_insert((network.boxes.len() / network.segments.len()) as u16);
     }
     let folder = temporary_folder()?;
+    let output = folder.path().join("output.csv");
+    if let Some(earlier) = args.check.as_deref().map(standing::EarlierRun::read).transpose()? {
+        args.expect_sha256 = Some(earlier.output_sha256.clone());
+        return earlier.check(&prepare(&mut args, folder.path(), &output).await?.0, &output).await;
+    }
     if args.clock == Clock::Streams && args.cluster.is_some() {
         return Err(bad_input("--clock streams runs on one machine"));
     }
@@ -88,7 +93,6 @@ pub async fn bench(args: Args) -> Result<()> {
             _ => streams::run(&args, folder.path()).await,
         };
     }
-    let output = folder.path().join("output.csv");
     let (task, expected_sha256) = prepare(&mut args, folder.path(), &output).await?;
     if args.clock == Clock::Standing {
         return standing::run(&args, &task, &expected_sha256, &output).await;

@@ -227,7 +227,7 @@ impl<'a> Session<'a> {
         self.cluster.state.emulators.iter().map(|it| it.segment).enumerate().map(figures_of).collect()
     }
 
-    pub async fn stop(self) -> Result<()> {
+    pub async fn stop(mut self) -> Result<()> {
         self.meeting.part(self.cluster).await
     }
 }

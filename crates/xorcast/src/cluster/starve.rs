@@ -100,6 +100,10 @@ fn confine(process: &Process, cores: &CpuSet) {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
+    use rustix::process::{PidfdFlags, pidfd_open};
+
     use super::*;
 
     #[test]
@@ -107,5 +111,24 @@ mod tests {
         assert_eq!(ration(8, 2, 0.25), (4, 0.25));
         assert_eq!(ration(32, 12, 0.375), (3, 1.0 / 3.0));
         assert_eq!(ration(2, 8, 0.5), (1, 0.125));
+    }
+
+    #[test]
+    fn a_process_that_would_always_compute_gets_only_its_duty() {
+        let mut child = std::process::Command::new("sh").args(["-c", "while :; do :; done"]).spawn().unwrap();
+        let descriptor = pidfd_open(rustix::process::Pid::from_child(&child), PidfdFlags::empty()).unwrap();
+        let schedule = format!("/proc/{}/schedstat", child.id());
+        let computed_ns = || fs::read_to_string(&schedule).unwrap().split(' ').next().unwrap().parse::<f64>().unwrap();
+        let stopped = Mutex::new(BTreeMap::from([(0, descriptor)]));
+        let (began, before_ns) = (Instant::now(), computed_ns());
+        let share = thread::scope(|scope| {
+            scope.spawn(|| cycle(&stopped, 0.1));
+            thread::sleep(40 * CYCLE);
+            let share = (computed_ns() - before_ns) / began.elapsed().as_nanos() as f64;
+            stopped.lock().clear();
+            share
+        });
+        child.kill().and_then(|()| child.wait()).unwrap();
+        assert!(0.0 < share && share < 0.3, "{share}");
     }
 }

@@ -154,3 +154,46 @@ fn two_machines_share_an_ordinary_day() {
     assert_eq!(window["jobs"].as_array().unwrap().last().unwrap()["input"]["readings_1"]["files"], 120);
     assert_eq!(site.json("bench.json")["summary"], site.json("d.json")["summary"]);
 }
+
+#[test]
+fn provisional_results_for_which_no_machine_has_the_input_are_checked_elsewhere() {
+    let site = two_machines();
+    let day = format!("bench --clock standing --early-faults --faults 1 --fault-kinds kill --repeats 1 {QUICK}");
+    fs::create_dir_all(site.path("first/input")).unwrap();
+    for name in ["schema.sql", "job.sql", "expected.csv", "input/n000", "input/n001", "input/n002", "input/n003"] {
+        std::os::unix::fs::symlink(site.path(name), site.path("first").join(name)).unwrap();
+    }
+    let machines = ["--cluster c --only-segment 0 --data first", "--cluster d --only-segment 1 --json d.json"];
+    machines.map(|machine| site.spawn(&format!("{day} {machine}"))).into_iter().for_each(|it| drop(expect(it, 4)));
+    site.fails("bench --check bench.json --data first", 2, "the input lacks some files");
+    site.ok("bench --check bench.json --data .");
+
+    let mut report = site.json("bench.json");
+    report["unchecked"][0]["sha256"] = report["output_sha256"].clone();
+    site.write("bench.json", &report.to_string());
+    site.fails("bench --check bench.json --data .", 4, "WRONG ANSWER");
+}
+
+#[test]
+fn two_machines_tell_where_the_time_went_in_a_calm_window_and_a_starved_one() {
+    let site = two_machines();
+    let bench = format!("bench --clock standing --repeats 2 --starve 1 --starve-in 2 {QUICK}");
+    let machines = ["--cluster c --only-segment 0", "--cluster d --only-segment 1 --json d.json"];
+    machines.map(|machine| site.spawn(&format!("{bench} {machine}"))).into_iter().for_each(|it| drop(expect(it, 0)));
+    let windows = windows(&site);
+    let starved = |window: &Value| [0, 1].map(|segment| window["segments"][segment]["is_starved"] == true);
+    assert!(windows.iter().map(starved).eq([[false, false], [false, true]]));
+    assert!(site.json("bench.json")["summary"]["figures"]["starved.result_times_calm"]["worst"].as_f64() > Some(0.0));
+    for window in &windows {
+        let breakdown = &window["breakdown"];
+        let phase = |name| breakdown["phases"].as_array().unwrap().iter().find(|it| it["name"] == name).unwrap();
+        let steps = ["job pinned", "order has come", "order is reduced", "job committed"].map(phase);
+        assert!(steps.is_sorted_by_key(|it| it["half_s"].as_f64()), "{breakdown}");
+        assert_eq!([&phase("files acknowledged")["count"], &steps[2]["count"]], [2, 2]);
+        for (number, segment) in breakdown["segments"].as_array().unwrap().iter().enumerate() {
+            assert_eq!(segment["machine"], number);
+            let used = [&segment["threads"]["link"]["computing"], &segment["airtime"]["ingest"]];
+            assert!(used.iter().all(|it| it.as_f64() > Some(0.0)), "{segment}");
+        }
+    }
+}

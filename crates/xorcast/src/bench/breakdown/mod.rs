@@ -28,8 +28,10 @@ const RESULT: &str = "limit.result_s";
 pub struct Facts<'a> {
     pub close: Close,
     pub result_s: f64,
-    /// The schedule's for this window, in order. The last gave the result.
+    /// The schedule's for this window, in order.
     pub jobs: &'a [Job],
+    /// That which gave the result.
+    pub job_id: String,
     /// For all segments, in order.
     pub segments: Vec<SegmentFacts>,
 }
@@ -103,7 +105,8 @@ impl Breakdown {
         cluster: &Cluster,
         meeting: &mut Meeting,
     ) -> Result<Self> {
-        let (Facts { close, result_s, jobs, segments: known }, own) = (facts, cluster.state.segments());
+        let (Facts { close, result_s, jobs, job_id, segments: known }, own) = (facts, cluster.state.segments());
+        let jobs = jobs.split_inclusive(|job| job.job_id == job_id).next().unwrap_or_default();
         let steps = own.iter().map(|&segment| Steps::of(cluster, segment, close, result_s));
         let mut steps = meeting.share(steps.collect::<Result<_>>()?).await?;
         for (Steps(steps), facts) in steps.iter_mut().zip(&known) {

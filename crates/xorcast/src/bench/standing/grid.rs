@@ -7,11 +7,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
-use xorcast_model::SegmentId;
+use xorcast_model::{SegmentId, Window};
 use xorcast_net::{Airtime, Class};
 use xorcast_node::api::{CreateTable, Feed, Job, RemoveSchedule, Table};
 
-use super::check::Checker;
+use super::check::{Checker, Provisional};
 use super::collectors::{Collector, Drafts, WINDOW, files_under, landing_s};
 use super::further::{Answers, Further, set_schedule};
 use super::meter::Meter;
@@ -66,11 +66,11 @@ impl<'a> Grid<'a> {
         if self.meeting.is_host() { task.load_lookups(&self.client).await } else { Ok(()) }
     }
 
-    pub async fn stop(self) -> Result<()> {
-        self.meeting.part(self.cluster).await
+    pub async fn stop(mut self) -> Result<Meeting> {
+        self.meeting.part(self.cluster).await.map(|()| self.meeting)
     }
 
-    /// In a table of its own, whose one window closes as soon as the files can have landed.
+    /// In a table of its own, whose one window closes as soon as the files can have landed. The host also returns what it has yet to check.
     pub async fn run_window(
         &mut self,
         task: &Task,
@@ -79,7 +79,7 @@ impl<'a> Grid<'a> {
         expected_sha256: &str,
         further_answers: &mut Answers,
         output: &Path,
-    ) -> Result<Outcome> {
+    ) -> Result<(Outcome, Vec<Provisional>)> {
         let name = format!("{}_{}", task.tables[0].0.name, turn.number);
         let drafts = Drafts::write(self.args, collectors, &self.cluster, &name, WINDOW)?;
         self.settle().await?;
@@ -93,22 +93,22 @@ impl<'a> Grid<'a> {
 
         // Every machine must have read the jobs before the schedule goes.
         self.meeting.wait_for_all().await?;
-        let (name, client) = (plan.name, &self.client);
+        let (name, client, mut unchecked) = (plan.name, &self.client, Vec::new());
         if self.meeting.is_host() {
             client.post::<()>("/v1/schedule/remove", &RemoveSchedule { name: name.clone() }).await?;
             let further = Further { args: self.args, table: &name, client };
             further.remove_schedules().await?;
             self.settle().await?;
             further.check(&outcome.further_jobs, further_answers, output).await?;
-            let collectors = self.meeting.is_alone().then_some(collectors);
-            Checker { task, expected_sha256, output, collectors, client }.check(&name, &outcome.jobs).await?;
+            let grid = &self.cluster.config.network.grid();
+            unchecked = Checker { expected_sha256, output, grid, client }.check(&name, &outcome.jobs).await?;
             if !outcome.job.provisional {
                 outcome.check_fetched(expected_sha256)?;
             }
         }
         self.cluster.state.nodes.iter().try_for_each(|node| fs::remove_dir_all(node.spool_dir.join(&name)))?;
-        // No machine counts a window before it has been checked.
-        self.meeting.wait_for_all().await.map(|()| outcome)
+        // No machine counts a window before its final result has been checked.
+        self.meeting.wait_for_all().await.map(|()| (outcome, unchecked))
     }
 
     /// Runs an open window to its final result, and gathers all machines' figures.
@@ -118,12 +118,7 @@ impl<'a> Grid<'a> {
         let segments = self.meeting.share(segments).await?;
         self.windows += 1;
 
-        let mut jobs = Vec::<Job>::new();
-        let listed: Vec<Job> = self.client.get("/v1/jobs", &[("limit", 1000)]).await?;
-        let is_own = |job: &&Job| job.schedule.as_ref() == Some(&plan.name) && job.windows == [plan.window.to_string()];
-        for job in listed.iter().rev().filter(is_own) {
-            jobs.push(self.client.get("/v1/job", &[("id", &job.job_id)]).await?);
-        }
+        let jobs = jobs_of(&self.client, &plan.name, plan.window).await?;
         let outcome = Outcome::new(plan, self.args.faults, segments, jobs).context("a result's job is not listed")?;
         let breakdown = Some(Breakdown::gather(outcome.facts(), &recording, &self.cluster, &mut self.meeting).await?);
         Ok(Outcome { is_first_of_its_cluster: self.windows == 1, further_jobs, breakdown, ..outcome })
@@ -194,4 +189,15 @@ impl<'a> Grid<'a> {
         }
         Ok(())
     }
+}
+
+/// All that the schedule has run for the window, in order.
+pub async fn jobs_of(client: &Client, schedule: &str, window: Window) -> Result<Vec<Job>> {
+    let mut jobs = Vec::new();
+    let listed: Vec<Job> = client.get("/v1/jobs", &[("limit", 1000)]).await?;
+    let is_own = |job: &&Job| job.schedule.as_deref() == Some(schedule) && job.windows == [window.to_string()];
+    for job in listed.iter().rev().filter(is_own) {
+        jobs.push(client.get("/v1/job", &[("id", &job.job_id)]).await?);
+    }
+    Ok(jobs)
 }

@@ -17,8 +17,10 @@ use std::path::Path;
 
 use anyhow::Result;
 
+pub use self::check::EarlierRun;
 use self::collectors::Collector;
 use self::grid::Grid;
+pub use self::grid::jobs_of;
 use self::report::Report;
 use super::Args;
 use crate::task::Task;
@@ -37,8 +39,11 @@ pub async fn run(args: &Args, task: &Task, expected_sha256: &str, output: &Path)
             grid.stop().await?;
             grid = start().await?;
         }
-        report.add(&grid.run_window(task, turn, &collectors, expected_sha256, &mut answers, output).await?)?;
+        let (outcome, unchecked) =
+            grid.run_window(task, turn, &collectors, expected_sha256, &mut answers, output).await?;
+        report.add(&outcome, unchecked)?;
     }
-    grid.stop().await?;
-    report.end()
+    let mut meeting = grid.stop().await?;
+    let unchecked = report.check(task, output).await?;
+    report.end(meeting.share_one(unchecked).await?.into_iter().sum())
 }

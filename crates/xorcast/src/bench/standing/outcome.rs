@@ -1,11 +1,12 @@
 //! What was measured in one window. Times count from its close.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use xorcast_model::SegmentId;
 use xorcast_net::{Airtime, Class};
 use xorcast_node::api::Job;
 
+use super::check::compare;
 use super::meter::Used;
 use super::trial::Plan;
 use crate::bench::breakdown::{Breakdown, Facts, SegmentFacts};
@@ -107,12 +108,7 @@ impl Outcome {
     }
 
     pub fn check_fetched(&self, expected_sha256: &str) -> Result<()> {
-        let (id, sha256) = (&self.job.job_id, &self.fetched.sha256);
-        ensure!(
-            sha256.eq_ignore_ascii_case(expected_sha256),
-            "WRONG ANSWER from {id}: SHA-256 {sha256}, not {expected_sha256}"
-        );
-        Ok(())
+        compare(&self.job.job_id, &self.fetched.sha256, expected_sha256)
     }
 
     pub fn facts(&self) -> Facts<'_> {
@@ -127,9 +123,8 @@ impl Outcome {
                 is_afflicted: it.is_starved,
             }
         };
-        let jobs = self.jobs.split_inclusive(|job| job.job_id == self.job.job_id).next().unwrap_or_default();
         let (close, segments) = (Close { unix_s: self.close_unix_s }, self.segments.iter().map(of).collect());
-        Facts { close, result_s: self.result_s, jobs, segments }
+        Facts { close, result_s: self.result_s, jobs: &self.jobs, job_id: self.job.job_id.clone(), segments }
     }
 
     fn churn(&self) -> Churn {

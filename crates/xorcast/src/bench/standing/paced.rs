@@ -47,7 +47,7 @@ pub async fn run(args: &Args, folder: &Path) -> Result<()> {
             print(format_args!("The first files of {window} land {late_s:.1} s late"))?;
         }
         let outcome = grid.time(&plan, drafts, &output).await?;
-        report.add(&outcome)?;
+        report.add(&outcome, Vec::new())?;
         outcomes.push((window, outcome));
     }
     // Last, since the reference would take the boxes' processors.
@@ -56,7 +56,7 @@ pub async fn run(args: &Args, folder: &Path) -> Result<()> {
         outcome.check_fetched(&sha256_of(&output)?)?;
     }
     grid.stop().await?;
-    report.end()
+    report.end(0)
 }
 
 /// One window's input, in place of the last one's.

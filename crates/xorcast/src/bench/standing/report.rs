@@ -1,11 +1,13 @@
 //! The windows of a run so far, and when there are enough.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use xorcast_model::Shuffle;
 
+use super::check::Provisional;
 use super::grid::Grid;
 use super::outcome::Outcome;
 use super::starving;
@@ -15,6 +17,7 @@ use crate::bench::breakdown::compare_with_limit;
 use crate::bench::figures::{Summary, header};
 use crate::exit::print_lines;
 use crate::files::write_json;
+use crate::task::Task;
 
 /// For each window that is to count.
 const TRIES_MAX: usize = 3;
@@ -24,6 +27,7 @@ pub struct Report<'a> {
     bits_per_second: u64,
     json: Value,
     windows: Vec<Value>,
+    unchecked: Vec<Provisional>,
     /// The figures of the windows that count.
     counted: Vec<Vec<(String, f64)>>,
 }
@@ -33,7 +37,7 @@ impl<'a> Report<'a> {
         let config = &grid.cluster.config;
         let (bits_per_second, json) =
             (config.network.segments[0].share_bits_per_second, header(args, config, expected_sha256));
-        Self { args, bits_per_second, json, windows: Vec::new(), counted: Vec::new() }
+        Self { args, bits_per_second, json, windows: Vec::new(), unchecked: Vec::new(), counted: Vec::new() }
     }
 
     pub fn wants_more(&self) -> bool {
@@ -49,7 +53,7 @@ impl<'a> Report<'a> {
         Turn { number: self.windows.len() + 1, strikes_leader, starves }
     }
 
-    pub fn add(&mut self, outcome: &Outcome) -> Result<()> {
+    pub fn add(&mut self, outcome: &Outcome, unchecked: Vec<Provisional>) -> Result<()> {
         print_lines(outcome.line())?;
         outcome.breakdown.iter().try_for_each(print_lines)?;
         if let Some(logs) = &self.args.logs {
@@ -64,7 +68,23 @@ impl<'a> Report<'a> {
         window["figures"] = json!(BTreeMap::from_iter(figures.clone()));
         self.windows.push(window);
         self.counted.extend(outcome.counts.then_some(figures));
+        self.unchecked.extend(unchecked);
         // After every window, so that a long run that is cut short leaves its figures.
+        self.write()
+    }
+
+    /// The provisional results whose files this machine has. Returns how many are left.
+    pub async fn check(&mut self, task: &Task, output: &Path) -> Result<usize> {
+        for result in std::mem::take(&mut self.unchecked) {
+            if !result.check(task, output).await? {
+                self.unchecked.push(result);
+            }
+        }
+        self.write().map(|()| self.unchecked.len())
+    }
+
+    fn write(&mut self) -> Result<()> {
+        self.json["unchecked"] = json!(self.unchecked);
         self.json["summary"] = json!(self.summary());
         self.json["windows"] = json!(self.windows);
         self.args.json.iter().try_for_each(|path| write_json(path, &self.json))
@@ -77,9 +97,13 @@ impl<'a> Report<'a> {
         Summary::new(Shuffle::Coded, counted)
     }
 
-    pub fn end(self) -> Result<()> {
+    pub fn end(self, unchecked: usize) -> Result<()> {
         let (counted, all) = (self.counted.len(), self.windows.len());
-        print_lines(self.summary().table())?;
+        print_lines(Summary { unchecked, ..self.summary() }.table())?;
+        ensure!(
+            unchecked == 0,
+            "provisional results are not checked yet, as no machine has all the input: where it is, run `xorcast bench --check` on the first machine's JSON"
+        );
         ensure!(
             counted == usize::from(self.args.repeats),
             "only {counted} of {all} windows had every fault before the commit: shorten --fault-span"

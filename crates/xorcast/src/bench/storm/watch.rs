@@ -1,20 +1,23 @@
 //! The clients of a storm: they wait for each window's result, and for the live figures after each file.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures::future::try_join_all;
-use serde::Serialize;
+use futures::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use xorcast_model::SegmentId;
 use xorcast_net::BoxConfig;
 use xorcast_node::api::{Job, JobInput, LiveInput, LiveQuery, ResultQuery};
 
 use super::answers::{Answer, Answers};
+use super::collectors::Collectors;
 use super::weather::Weather;
 use super::{Calendar, SCHEDULE, now_unix_s, time_until};
+use crate::bench::breakdown::{Facts, SegmentFacts};
 use crate::bench::churn::Churn;
+use crate::bench::clock::Close;
 use crate::client::Client;
 use crate::cluster::NodeState;
 use crate::exit::print;
@@ -31,6 +34,7 @@ pub struct Watcher<'a> {
     /// This machine's.
     pub nodes: &'a [NodeState],
     pub answers: &'a Answers,
+    pub collectors: &'a Collectors<'a>,
 }
 
 /// Boxes whose files a result must have. The last of them is asked for it.
@@ -40,9 +44,13 @@ struct Reach<'a> {
 }
 
 /// By this machine's clients. `None` where nothing came within the slot.
-#[derive(Serialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Seen {
-    window: usize,
+    pub window: usize,
+    /// Of the result that stopped the clock.
+    job_id: Option<String>,
+    /// By spared segment.
+    acknowledged_s: BTreeMap<u16, Option<f64>>,
     /// From the close, to a result with every spared segment's files.
     result_s: Vec<Option<f64>>,
     /// The same, until the client has all of that result.
@@ -55,6 +63,40 @@ pub struct Seen {
 }
 
 impl Seen {
+    /// Adds what another machine saw of the same window.
+    pub fn absorb(&mut self, other: Self) {
+        self.window = other.window;
+        self.job_id = self.job_id.take().or(other.job_id);
+        self.acknowledged_s.extend(other.acknowledged_s);
+        self.result_s.extend(other.result_s);
+        self.every_byte_s.extend(other.every_byte_s);
+        self.live_s.extend(other.live_s);
+        self.island_live_s.extend(other.island_live_s);
+    }
+
+    /// `None` if no result came.
+    pub fn facts<'a>(&self, close: Close, jobs: &'a [Job], segments: &[SegmentId]) -> Option<Facts<'a>> {
+        let (result_s, job_id) = ((*self.result_s.first()?)?, self.job_id.as_deref()?);
+        let asked = self.acknowledged_s.keys().last();
+        let of = |SegmentId(segment): &SegmentId| {
+            let spared = self.acknowledged_s.get(segment);
+            SegmentFacts {
+                acknowledged_s: spared.copied().flatten(),
+                heard_s: (Some(segment) == asked).then_some(result_s),
+                burdens: Vec::from_iter(spared.is_none().then(|| "struck by the storm".into())),
+                is_afflicted: spared.is_none(),
+            }
+        };
+        Some(Facts { close, result_s, jobs, job_id: job_id.into(), segments: segments.iter().map(of).collect() })
+    }
+
+    pub fn line(&self) -> String {
+        let Self { window, result_s, every_byte_s, live_s, island_live_s, .. } = self;
+        format!(
+            "Window {window}: result {result_s:.2?}, every byte {every_byte_s:.2?}, live {live_s:.2?}, on the island {island_live_s:.2?}"
+        )
+    }
+
     pub fn is_served(&self) -> bool {
         self.live_s.iter().chain(&self.island_live_s).chain(&self.result_s).all(Option::is_some)
     }
@@ -85,18 +127,21 @@ impl Watcher<'_> {
             try_join_all(reach.iter().flat_map(|reach| (0..files).map(move |file| self.live(number, file, reach))))
                 .await
         };
+        let own = BTreeSet::from_iter(self.nodes.iter().map(|node| node.segment).filter(|&it| weather.spares(it)));
+        let acknowledged = own.into_iter().map(async |it| (it.0, self.collectors.acknowledged_s(number, it).await));
         // An island has no result at the close, so its last files count too.
-        let (results, live_s, island_live_s) = tokio::try_join!(
+        let (results, live_s, island_live_s, acknowledged_s) = tokio::try_join!(
             try_join_all(spared.iter().map(|spared| self.result(number, spared))),
             live(&spared, files - 1),
             live(&island, files),
+            async { Ok(join_all(acknowledged).await.into_iter().collect()) },
         )?;
-        let result_s = Vec::from_iter(results.iter().map(|it| it.map(|(heard_s, _)| heard_s)));
-        let every_byte_s = Vec::from_iter(results.iter().flatten().map(|(_, fetched_s)| *fetched_s));
-        print(format_args!(
-            "Window {number}: result {result_s:.2?}, every byte {every_byte_s:.2?}, live {live_s:.2?}, on the island {island_live_s:.2?}"
-        ))?;
-        Ok(Seen { window: number, result_s, every_byte_s, churn: Churn::default(), live_s, island_live_s })
+        let result_s = Vec::from_iter(results.iter().map(|it| it.as_ref().map(|(heard_s, ..)| *heard_s)));
+        let every_byte_s = Vec::from_iter(results.iter().flatten().map(|(_, fetched_s, _)| *fetched_s));
+        let (job_id, churn) = (results.into_iter().flatten().map(|(.., id)| id).next(), Churn::default());
+        let seen =
+            Seen { window: number, job_id, acknowledged_s, result_s, every_byte_s, churn, live_s, island_live_s };
+        print(seen.line()).map(|()| seen)
     }
 
     /// `None` if another machine does the asking.
@@ -122,8 +167,8 @@ impl Watcher<'_> {
         self.keep(number, &job).await.map(|_| heard_unix_s)
     }
 
-    /// When the client heard of it, and when it had it all.
-    async fn result(&self, number: usize, spared: &Reach<'_>) -> Result<Option<(f64, f64)>> {
+    /// When the client heard of it, when it had it all, and its job.
+    async fn result(&self, number: usize, spared: &Reach<'_>) -> Result<Option<(f64, f64, String)>> {
         let (close_unix_s, window) = (self.calendar.close_unix_s(number), self.calendar.window(number));
         sleep(time_until(close_unix_s)).await;
         let path =
@@ -145,7 +190,7 @@ impl Watcher<'_> {
             return Ok(None);
         };
         self.client.prefer(&spared.asked.name);
-        Ok(Some((heard_unix_s - close_unix_s, self.keep(number, &job).await? - close_unix_s)))
+        Ok(Some((heard_unix_s - close_unix_s, self.keep(number, &job).await? - close_unix_s, job.job_id)))
     }
 
     /// Returns when the output had come.
