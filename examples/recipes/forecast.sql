@@ -3,10 +3,13 @@
 -- --handles-gaps results.quarters: where the history lacks too much, the bound is NULL.
 -- Each run fits a ridge regression for each feeder and each band of lead times. Times count in quarter hours, as n.
 WITH judged AS (
-  -- A quarter that lacks over a tenth of its meters would pass for a light load, so it is a gap.
-  SELECT feeder_id, epoch(window_start)::BIGINT // 900 AS n, CASE WHEN meters >= 0.9 * due THEN full_kw::DOUBLE END AS kw,
-         CASE WHEN window_start = max(window_start) OVER (PARTITION BY feeder_id) THEN 96 ELSE 0 END AS last_step
-  FROM results.quarters),
+  -- A quarter that lacks over a tenth of its meters would pass for a light load, so it is a gap. Where the list lacked
+  -- the feeder, its readings must tell.
+  SELECT feeder_id, epoch(window_start)::BIGINT // 900 AS n,
+         CASE WHEN due > 0 AND meters >= 0.9 * due OR due = 0 AND readings >= 0.9 * quantile_disc(readings, 0.9) OVER own
+              THEN full_kw::DOUBLE END AS kw,
+         CASE WHEN window_start = max(window_start) OVER own THEN 96 ELSE 0 END AS last_step
+  FROM results.quarters WINDOW own AS (PARTITION BY feeder_id)),
 marked AS (
   SELECT *, abs(kw) > 3 * quantile_cont(abs(kw), 0.99) OVER own AS is_high, abs(kw) < quantile_cont(abs(kw), 0.25) OVER own / 100 AS is_low
   FROM judged WINDOW own AS (PARTITION BY feeder_id)),
@@ -64,10 +67,26 @@ fitted AS (
   SELECT feeder_id, n, usual, yesterday, fit.error AS error,
          CASE WHEN is_recent AND examples >= 192 AND fit_kw IS NOT NULL
               THEN least(greatest(fit_kw, 1.1 * least_kw - 0.1 * most_kw), 1.1 * most_kw - 0.1 * least_kw) END AS kw
-  FROM ranged)
+  FROM ranged),
+-- A meter that was switched to a feeder, and has fallen silent, is missed on the one that the list names. It cannot draw more
+-- than the least that has been silent there since.
+switches AS (
+  SELECT feeder_id, listed_on, max(n) AS last_heard
+  FROM (SELECT feeder_id, epoch(window_start)::BIGINT // 900 AS n, unnest(string_split(switched_from, chr(9))) AS listed_on
+        FROM results.quarters WHERE switched_from IS NOT NULL)
+  GROUP BY 1, 2),
+silences AS (
+  SELECT *, max(last_seen) OVER (PARTITION BY listed_on) AS newest
+  FROM (SELECT feeder_id AS listed_on, ceil(silent_kw) AS silent_kw, max(epoch(window_start)::BIGINT // 900) AS last_seen
+        FROM results.quarters GROUP BY 1, 2)),
+unheard AS (
+  SELECT feeder_id, sum(silent_kw) AS switched_kw
+  FROM (SELECT feeder_id, min(silent_kw) AS silent_kw FROM switches JOIN silences USING (listed_on)
+        WHERE last_seen > last_heard OR last_seen = newest GROUP BY feeder_id, listed_on)
+  GROUP BY 1)
 -- Without a fit, the load of earlier days stands in. That has no bound, and nor has a kind of day that was never seen.
 SELECT feeder_id, TIMESTAMP '1970-01-01' + n * INTERVAL '15 minutes' AS for_time,
        round(coalesce(kw, usual, yesterday), 3) AS kw,
-       round(CASE WHEN usual IS NOT NULL THEN kw + 3 * error END, 3) AS upper_kw
-FROM fitted
+       round(CASE WHEN usual IS NOT NULL THEN kw + 3 * error END, 3) AS upper_kw, switched_kw
+FROM fitted LEFT JOIN unheard USING (feeder_id)
 ORDER BY 1, 2

@@ -307,27 +307,29 @@ fn the_example_is_the_benchmarks_job_but_counts_no_empty_reading() {
     assert_eq!(load(&rows), before);
 }
 
+const QUARTER_COLUMNS: &str = "feeder_id,kw,readings,meters,due,full_kw,silent_kw,switched_from";
+
 fn quarter_load(meters: &str, rows: &[&str]) -> Vec<String> {
     let readings = String::from_iter(rows.iter().map(|row| format!("{DAY}{row},,\n")));
     let readings = format!("ts,meter_id,feeder_id,rev,kw,kvar,volts\n{readings}");
     let meters = format!("meter_id,feeder_id,readings_due,peak_kw\n{meters}");
     let tables = [(example!("schema"), &*readings), (example!("recipes/meters_schema"), &meters)];
     let mut output = run_on(None, &tables, example!("recipes/quarter_load"));
-    assert_eq!(output.remove(0), "feeder_id,kw,readings,meters,due,full_kw,silent_kw");
+    assert_eq!(output.remove(0), QUARTER_COLUMNS);
     output
 }
 
 #[test]
 fn a_quarters_load_is_the_sum_of_its_meters_means_and_a_dropped_reading_lowers_no_count() {
     let rows = ["10:15:00,M1,F1,0,9", "10:15:00,M1,F1,1,1", "10:20:00,M1,F1,0,2", "10:15:00,M2,F1,0,4"];
-    assert_eq!(quarter_load("M1,F1,3,9\nM2,F1,1,9\n", &rows), ["F1,5.5,3,2,2,5.5,0.0"]);
+    assert_eq!(quarter_load("M1,F1,3,9\nM2,F1,1,9\n", &rows), ["F1,5.5,3,2,2,5.5,3.0,"]);
 }
 
 #[test]
 fn a_correction_that_names_another_feeder_counts_only_there_and_leaves_no_meter_silent() {
     let rows = ["10:15:00,M1,F1,0,10", "10:15:00,M2,F1,0,60", "10:15:00,M2,F2,1,60", "10:15:00,M3,F2,0,10"];
     let loads = quarter_load("M1,F1,1,99\nM2,F1,1,99\nM3,F2,1,99\n", &rows);
-    assert_eq!(loads, ["F1,10.0,1,2,2,10.0,0.0", "F2,70.0,2,1,1,70.0,0.0"]);
+    assert_eq!(loads, ["F1,10.0,1,2,2,10.0,0.0,", "F2,70.0,2,1,1,70.0,0.0,F1"]);
 }
 
 #[test]
@@ -336,33 +338,27 @@ fn silent_meters_are_counted_by_the_list_whatever_the_others_send() {
     let fast = ["10:15:00,fast,F1,0,1", "10:15:01,fast,F1,0,1", "10:15:02,fast,F1,0,1"];
     let others = ["10:15:00,large,F2,0,80", "10:15:00,late,F3,0,6", "10:15:00,dark,F4,0,", "10:15:00,new,F5,0,3"];
     let expected = [
-        "F1,1.0,3,1,2,2.0,50.0",
-        "F2,80.0,1,1,2,82.0,2.0",
-        "F3,6.0,1,1,2,6.0,7.0",
-        "F4,,0,0,1,,5.0",
-        "F5,3.0,1,1,0,3.0,0.0",
+        "F1,1.0,3,1,2,2.0,50.0,",
+        "F2,80.0,1,1,2,82.0,2.0,",
+        "F3,6.0,1,1,2,6.0,7.0,",
+        "F4,,0,0,1,,5.0,",
+        "F5,3.0,1,1,0,3.0,0.0,",
     ];
     assert_eq!(quarter_load(meters, &[&fast[..], &others].concat()), expected);
 }
 
 #[test]
-fn known_issue_a_switched_meter_that_falls_silent_is_not_missed_on_its_new_feeder() {
-    let (meters, own) = ("own,F1,1,60\nswitched,F2,1,99\n", "10:15:00,own,F1,0,40");
-    assert_eq!(quarter_load(meters, &[own, "10:15:00,switched,F1,0,80"])[0], "F1,120.0,2,1,1,120.0,0.0");
-    assert_eq!(quarter_load(meters, &[own])[0], "F1,40.0,1,1,1,40.0,0.0");
-}
-
-#[test]
 fn a_meter_that_stops_half_way_through_a_quarter_is_silent() {
     let rows = ["10:15:00,late,F1,0,40", "10:18:45,late,F1,0,40", "10:15:00,lossy,F1,0,5", "10:22:30,lossy,F1,0,5"];
-    assert_eq!(quarter_load("late,F1,4,180\nlossy,F1,4,9\n", &rows), ["F1,45.0,4,1,2,45.0,180.0"]);
+    assert_eq!(quarter_load("late,F1,4,180\nlossy,F1,4,9\n", &rows), ["F1,45.0,4,1,2,45.0,183.6,"]);
 }
 
-const QUARTERS: &str = "CREATE TABLE \"results.quarters\" \
-    (feeder_id VARCHAR, window_start TIMESTAMP, kw DOUBLE, meters BIGINT, due BIGINT, full_kw DOUBLE, silent_kw DOUBLE)";
-const QUARTERS_HEADER: &str = "feeder_id,window_start,kw,meters,due,full_kw,silent_kw\n";
-const FORECASTS: &str = "(feeder_id VARCHAR, window_start TIMESTAMP, for_time TIMESTAMP, kw DOUBLE, upper_kw DOUBLE)";
-const FORECASTS_HEADER: &str = "feeder_id,window_start,for_time,kw,upper_kw\n";
+const QUARTERS: &str = "CREATE TABLE \"results.quarters\" (feeder_id VARCHAR, window_start TIMESTAMP, kw DOUBLE, \
+    readings BIGINT, meters BIGINT, due BIGINT, full_kw DOUBLE, silent_kw DOUBLE, switched_from VARCHAR)";
+const QUARTERS_HEADER: &str = "feeder_id,window_start,kw,readings,meters,due,full_kw,silent_kw,switched_from\n";
+const FORECASTS: &str = "CREATE TABLE \"results.forecast\" \
+    (feeder_id VARCHAR, for_time TIMESTAMP, kw DOUBLE, upper_kw DOUBLE, switched_kw DOUBLE)";
+const FORECASTS_HEADER: &str = "feeder_id,for_time,kw,upper_kw,switched_kw\n";
 
 /// Quarter 0 is the last of Sunday, 3 January 2027.
 fn quarter(n: i64) -> Window {
@@ -387,7 +383,7 @@ fn load_kw(is_factory: bool, n: i64) -> f64 {
 /// Of 100 meters, each of which may draw 5 kW. The silent ones would have drawn what the others do.
 fn quarter_row(feeder: &str, n: i64, full_kw: f64, meters: u32) -> String {
     let (kw, silent_kw) = (full_kw * f64::from(meters) / 100.0, 5 * (100 - meters));
-    format!("{feeder},{},{kw},{meters},100,{full_kw},{silent_kw}\n", quarter(n))
+    format!("{feeder},{},{kw},{meters},{meters},100,{full_kw},{silent_kw},\n", quarter(n))
 }
 
 fn history(feeder: &str, quarters: impl Iterator<Item = i64>) -> Vec<String> {
@@ -419,8 +415,18 @@ fn a_forecast_finds_tomorrows_load_in_any_order_of_rows_and_short_quarters_do_no
         rows.extend(history(feeder, -14 * 96..-80));
         rows.extend((-80..=0).map(|n| quarter_row(feeder, n, factor * load_kw(false, n), meters)));
     }
+    // Its short quarters do not say what is due.
+    rows.extend(history("unjudged", -14 * 96..-80));
+    rows.extend(
+        (-80..=0).map(|n| quarter_row("unjudged", n, 0.5 * load_kw(false, n), 50).replace(",50,100,", ",50,0,")),
+    );
+    // From the readings on: 8 of its 100 meters are silent, and quarter_load.sql makes up for them.
+    let list = String::from_iter((0..100).map(|it| format!("M{it},measured,1,5\n")));
+    let readings = Vec::from_iter((0..92).map(|it| format!("10:15:00,M{it},measured,0,1")));
+    let measured = quarter_load(&list, &Vec::from_iter(readings.iter().map(String::as_str)));
+    assert_eq!(measured, ["measured,92.0,92,92,100,100.0,40.0,"]);
     let output = forecast(&rows);
-    for feeder in ["homes", "factory", "gaps", "halved", "thinned"] {
+    for feeder in ["homes", "factory", "gaps", "halved", "unjudged", "thinned"] {
         // Two weeks have only one Monday to learn from.
         let (is_factory, mut missed_kw) = (feeder == "factory", 0.0);
         for (n, (kw, upper_kw)) in (1..).zip(ahead(&output, feeder)) {
@@ -499,12 +505,11 @@ fn an_overload_is_ruled_out_only_with_a_rating_every_bound_and_room_for_the_sile
     let mut ratings = "feeder_id,rating_kw\n".to_owned();
     for (feeder, kw, meters, fifth) in feeders {
         quarters += &quarter_row(feeder, 0, kw, meters);
-        let row = |n| format!("{feeder},{},{},{}\n", quarter(0), quarter(n), if n == 5 { fifth } else { "10,20" });
+        let row = |n| format!("{feeder},{},{},\n", quarter(n), if n == 5 { fifth } else { "10,20" });
         forecasts.extend((1..=96).map(row));
         ratings.extend((feeder != "unrated").then(|| format!("{feeder},100\n")));
     }
-    let definition = format!("CREATE TABLE \"results.forecast\" {FORECASTS}");
-    let tables = [(QUARTERS, &*quarters), (&definition, &forecasts), (example!("recipes/ratings_schema"), &ratings)];
+    let tables = [(QUARTERS, &*quarters), (FORECASTS, &forecasts), (example!("recipes/ratings_schema"), &ratings)];
     let expected = [
         "feeder_id,is_over,first_over,worst_kw,rating_kw",
         "calm,False,,100.0,100.0",
@@ -518,4 +523,55 @@ fn an_overload_is_ruled_out_only_with_a_rating_every_bound_and_room_for_the_sile
         "unrated,,,20.0,",
     ];
     assert_eq!(run_on(None, &tables, example!("recipes/overload")), expected);
+}
+
+/// `is_over` of F1, with a rating of 100, by all three recipes. A week of the quarter `usual` comes before the `last` ones.
+fn chain(meters: &str, usual: &[&str], last: &[&[&str]]) -> String {
+    let (usual, first) = (quarter_load(meters, usual), 1 - last.len() as i64);
+    let rows_of = |n: i64| {
+        let loads = if n < first { usual.clone() } else { quarter_load(meters, last[(n - first) as usize]) };
+        String::from_iter(loads.iter().map(|it| format!("{},{it}\n", quarter(n))))
+    };
+    let table = |rows: String| format!("window_start,{QUARTER_COLUMNS}\n{rows}");
+    let (history, present) = (table((-8 * 96..=0).map(rows_of).collect()), table(rows_of(0)));
+    let window = Some(OwnWindow::Between(quarter(0)..quarter(1)));
+    let forecast = run_on(window, &[(QUARTERS, &history)], example!("recipes/forecast")).join("\n");
+    let ratings = (example!("recipes/ratings_schema"), "feeder_id,rating_kw\nF1,100\n");
+    let output = run_on(None, &[(QUARTERS, &present), (FORECASTS, &forecast), ratings], example!("recipes/overload"));
+    output[1].strip_prefix("F1,").unwrap().split(',').next().unwrap().to_owned()
+}
+
+#[test]
+fn a_switched_meter_that_falls_silent_is_missed_on_its_new_feeder_until_it_is_heard_elsewhere() {
+    let meters = "own,F1,1,60\nswitched,F2,1,99\nother,F2,1,70\ndead,F2,1,5\n";
+    let (own, other) = ("10:15:00,own,F1,0,40", "10:15:00,other,F2,0,9");
+    let [at_home, away] = ["10:15:00,switched,F2,0,80", "10:15:00,switched,F1,0,80"].map(|it| [own, other, it]);
+    let after_the_switch = |last: &[&[&str]]| chain(meters, &at_home, &[&[&away[..]], last].concat());
+    assert_eq!(after_the_switch(&[]), "True");
+    assert_eq!(after_the_switch(&[&[own, other]]), "");
+    assert_eq!(after_the_switch(&[&[own, other][..]; 3]), "");
+    assert_eq!(after_the_switch(&[&[own, other], &at_home]), "False");
+    // It has been heard at home since, so this silence is F2's alone.
+    assert_eq!(after_the_switch(&[&at_home, &[own]]), "False");
+}
+
+#[test]
+fn known_issue_a_switched_meter_that_is_silent_for_the_whole_lookback_is_forgotten() {
+    assert_eq!(chain("own,F1,1,60\nswitched,F2,1,99\n", &["10:15:00,own,F1,0,40"], &[]), "False");
+}
+
+#[test]
+fn a_meter_may_have_drawn_its_peak_while_its_readings_are_late() {
+    let with_minutes = |is_heard: fn(&u32) -> bool| {
+        let rows = |is_heard: fn(&u32) -> bool| {
+            Vec::from_iter((0..15).filter(is_heard).map(|minute| format!("10:{}:00,M,F1,0,90", 15 + minute)))
+        };
+        let [usual, last] = [rows(|_| true), rows(is_heard)];
+        let [usual, last] = [&usual, &last].map(|it| Vec::from_iter(it.iter().map(String::as_str)));
+        chain("M,F1,15,300\n", &usual, &[&last])
+    };
+    // One minute at 300 kW would make the mean 104.
+    assert_eq!([with_minutes(|&it| it < 14), with_minutes(|&it| it > 0)], ["", ""]);
+    assert_eq!(with_minutes(|it| !(5..10).contains(it)), "");
+    assert_eq!([with_minutes(|_| true), with_minutes(|&it| it != 7)], ["False", "False"]);
 }

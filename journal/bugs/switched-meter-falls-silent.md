@@ -1,0 +1,15 @@
+# A switched meter fell silent, and its new feeder was cleared
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** A meter of 80 kW was switched to a feeder of 40 kW with a rating of 100. When it fell silent, that feeder had all its listed meters and 40 kW.
+
+**Cause.** Load counts where the readings say, and a meter is due where the list says. One window cannot tell where a silent meter was last heard.
+
+**Fix.** `quarters` names the feeders from which each has meters. The forecast, which reads four weeks of it anyway, allows the least that has been silent on each of those since. That falls as soon as the meter is heard anywhere, and needs no operator.
+
+**Test.** `a_switched_meter_that_falls_silent_is_missed_on_its_new_feeder_until_it_is_heard_elsewhere` in `crates/query/tests/recipes.rs`.
+
+**Cost.** The forecast has two more stages, which combine before their shuffles. Reference runs of 30 feeders with four weeks took 5.4 and 5.7 CPU-seconds for 5.4 and 5.1, and gave the same forecasts. The new feeder is also allowed the old one's other silent meters. A meter that is silent for the whole lookback is forgotten.
+
+**Set aside,** on paper. To name each silent meter would be exact, but a large outage would pass the 1 MiB that an island keeps of a result. A lookback on the readings has no live results. A rule that holds any key whose count has fallen would need an operator after each switch back.
