@@ -1,5 +1,7 @@
 //! Missing shares of final results, when meters die or move.
 
+use std::collections::BTreeSet;
+
 use serde_json::{Value, json};
 use xorcast_model::Window;
 
@@ -199,6 +201,23 @@ impl Collectors {
         site.ok(&format!("schedule set --cluster c --name s --sql load.sql --from {from} {BY_KEY}"));
     }
 
+    /// An alert on the same query, which says what is `due`.
+    fn set_alert(&self, sql: &str, due: &str, from: i64) {
+        let (site, from) = (&self.0.site, self.0.window(from));
+        site.write("over.sql", &format!("SELECT feeder, n, {due} AS due, kw > 5 AS is_over FROM ({sql})"));
+        let alert = "--expected due --alert feeder --when is_over --stale-after 86400";
+        site.ok(&format!("schedule set --cluster c --name over --sql over.sql --from {from} {BY_KEY} {alert}"));
+    }
+
+    #[track_caller]
+    fn expect_firing(&self, index: i64, wanted: Value) {
+        eventually(&format!("window {index} has the warnings {wanted}"), || {
+            let list = self.0.site.ok_json("warning list --cluster c --json");
+            let firing = Vec::from_iter(list["firing"].as_array().unwrap().iter().map(|it| &it["key"]));
+            list["alerts"][0]["window"] == self.0.window(index).to_string() && json!(firing) == wanted
+        });
+    }
+
     fn deliver(&self, index: i64, kw: u32, heard: Heard) {
         let (site, window, time) = (&self.0.site, self.0.window(index), &self.0.time(index));
         for (node, counts) in heard {
@@ -234,6 +253,7 @@ impl Collectors {
 fn shares_are_known_though_each_feeder_had_its_highest_count_in_another_window() {
     let grid = Collectors::new();
     grid.set(Collectors::LOAD, 0);
+    grid.set_alert(Collectors::LOAD, "20 + 5 * least(feeder, 1)", 0);
     // The first has the slightest lead, so it is the first that is kept only as a count.
     let most = |feeder: usize| 20 + feeder.min(1) * 5;
     for index in 0..12 {
@@ -245,6 +265,8 @@ fn shares_are_known_though_each_feeder_had_its_highest_count_in_another_window()
         grid.deliver(index, 9, &[(0, counts)]);
         grid.expect_short(index, json!([["0", 0.05]]));
     }
+    grid.deliver(14, 1, &[(0, counts)]);
+    grid.expect_firing(14, json!(["0"]));
 }
 
 #[test]
@@ -254,11 +276,58 @@ fn a_box_that_is_dead_when_the_counting_query_is_set_or_changed_leaves_only_its_
     grid.deliver(0, 9, &[alive[0], alive[1], dead]);
     (1..3).for_each(|index| grid.deliver(index, 9, &alive));
     let changed = "SELECT feeder, max(kw) AS kw, 2 * count(kw) AS n FROM r GROUP BY 1";
-    for (sql, first) in [(Collectors::LOAD, 3), (changed, 6)] {
+    for (sql, each, first) in [(Collectors::LOAD, 1, 3), (changed, 2, 6)] {
         grid.set(sql, 3);
-        for index in first..first + 3 {
-            grid.deliver(index, 9, &alive);
+        grid.set_alert(sql, &format!("{each} * (9 + (feeder = 7)::INT)"), 3);
+        for (index, kw) in (first..).zip([9, 9, 1]) {
+            grid.deliver(index, kw, &alive);
             grid.expect_short(index, json!([["7", 0.1]]));
         }
+        grid.expect_firing(first + 2, json!(["7"]));
     }
+}
+
+/// Each feeder has 6 meters on one box, and 3 on the other.
+#[test]
+fn known_issue_a_key_whose_two_collectors_were_never_both_up_has_a_share_of_0() {
+    let (grid, [small, large]) = (Collectors::new(), [(0, [3; 12]), (1, [6; 12])]);
+    grid.deliver(0, 9, &[small, large]);
+    grid.deliver(1, 9, &[large]);
+    grid.deliver(2, 9, &[small]);
+    grid.deliver(3, 9, &[large]);
+    grid.set(Collectors::LOAD, 1);
+    grid.expect_short(3, json!([]));
+}
+
+#[test]
+fn known_issue_accepted_counts_do_not_hold_while_another_feeders_box_is_dead() {
+    let (grid, dead) = (Collectors::new(), (1, std::array::from_fn(|it| usize::from(it == 7))));
+    grid.set(Collectors::LOAD, 0);
+    grid.deliver(0, 9, &[(0, [4; 12]), dead]);
+    let relieved = (0, std::array::from_fn(|it| if it == 0 { 2 } else { 4 }));
+    for index in 1..5 {
+        grid.deliver(index, 9, &[relieved]);
+        grid.expect_short(index, json!([["0", 0.5], ["7", 0.2]]));
+        if index == 2 {
+            grid.0.site.ok(&format!("schedule accept-counts --cluster c --name s --from {}", grid.0.window(3)));
+        }
+    }
+}
+
+/// Each feeder has had 20 readings once, so 9 lack 0.55.
+#[test]
+fn known_issue_the_column_is_too_low_where_many_feeders_had_their_highest_counts_in_different_windows() {
+    let grid = Collectors::new();
+    grid.set(Collectors::LOAD, 0);
+    for index in 0..18 {
+        grid.deliver(index as i64, 9, &[(0, std::array::from_fn(|it| if it == index { 20 } else { 10 }))]);
+    }
+    grid.deliver(18, 9, &[(0, [9; 12])]);
+    grid.expect_short(
+        18,
+        json!(Vec::from_iter(BTreeSet::from_iter((0..12).map(|it| it.to_string())).iter().map(|it| json!([it, 0.55])))),
+    );
+    let sql = "SELECT min(missing_share) FROM results.s WHERE n = 9";
+    let csv = grid.0.site.command("sql --cluster c --provisional").arg(sql).output().unwrap().stdout;
+    assert_eq!(String::from_utf8(csv).unwrap().lines().nth(1), Some("0.1"));
 }

@@ -187,6 +187,59 @@ fn a_hole_in_the_weather_holds_only_the_keys_for_which_the_sql_gives_null() {
     }
 }
 
+/// The forecast pools the weather from half a day ahead on, and needs two values of it. Each row is a file.
+fn room_with_weather(table: &str, rows: &[(i64, &str)], lookahead_s: u32) -> Room {
+    let room = Room::new(&[table]);
+    let files = rows.iter().enumerate().map(|(place, (index, rest))| {
+        room.site.write(&format!("w{place}.csv"), &format!("ts,station,temp\n{},{rest}\n", room.time(48 + index)));
+        format!(" w{place}.csv")
+    });
+    room.site.ok(&format!("load --cluster c --table weather{}", String::from_iter(files)));
+    room.set("load", LOAD, COUNTED);
+    let forecast = "SELECT feeder, CASE WHEN max(kw + temp) > 10 OR count(temp) = 2 THEN max(kw + temp) END AS kw
+         FROM results.load LEFT JOIN weather ON ts >= window_start + INTERVAL '12 hours' GROUP BY 1";
+    room.set(
+        "forecast",
+        forecast,
+        &format!("--lookback 0 --lookahead {lookahead_s} --forecasts --handles-gaps weather"),
+    );
+    room.alert(OVER_FORECAST, "");
+    room.load(0, [FINE; 2]);
+    room.expect(0, BOTH);
+    room
+}
+
+const STATIONS: &str = "weather (ts TIMESTAMP, station VARCHAR, temp BIGINT, PRIMARY KEY (station, ts))";
+const UNDECIDED: &[(&str, &str)] = &[("a", "neither true nor false"), ("b", "neither true nor false")];
+
+#[test]
+fn weather_that_is_withdrawn_missing_or_empty_clears_nothing() {
+    let rows = [(1, "s,20"), (0, "s,0"), (2, "s,0"), (4, "s,0"), (5, "s,"), (6, "s,0"), (7, "s,0")];
+    let room = room_with_weather(STATIONS, &rows, 44_100);
+    let window = room.window(49);
+    room.site.ok(&format!("table withdraw --cluster c --table weather --source @load --window {window} --file w0.csv"));
+    room.expect(0, UNDECIDED);
+    for (index, held) in [(2, UNDECIDED), (4, UNDECIDED), (6, &[])] {
+        room.load(index, [FINE; 2]);
+        room.expect(index, held);
+    }
+}
+
+#[test]
+fn a_station_that_is_missing_from_pooled_weather_clears_nothing_whoever_leads() {
+    for table in [STATIONS, "weather (ts TIMESTAMP, station VARCHAR, temp BIGINT)"] {
+        let rows = [(0, "mild,0"), (0, "hot,20"), (1, "mild,0"), (2, "mild,0"), (3, "mild,0"), (3, "hot,0")];
+        let room = room_with_weather(table, &rows, 43_200);
+        room.load(1, [FINE; 2]);
+        room.expect(1, UNDECIDED);
+        room.restart_leader();
+        for (index, held) in [(2, UNDECIDED), (3, &[])] {
+            room.load(index, [FINE; 2]);
+            room.expect(index, held);
+        }
+    }
+}
+
 fn assert_that_a_new_column_holds(format: &str) {
     let (room, options) = (Room::new(&[]), format!("{COUNTED} --format {format}"));
     let forecast =
@@ -216,6 +269,26 @@ fn history_in_parquet_that_lacks_a_new_column_clears_nothing() {
     assert_that_a_new_column_holds("parquet");
 }
 
+#[test]
+fn handled_history_that_lacks_a_new_column_is_null_to_the_sql() {
+    let (room, options) = (Room::new(&[]), "--lookback 1800 --handles-gaps results.load");
+    room.set("load", LOAD, COUNTED);
+    room.set("forecast", SIFTED_PEAK, options);
+    room.alert(OVER_FORECAST, "");
+    room.load(0, [OVER; 2]);
+    room.expect(0, BOTH);
+    room.set("load", &LOAD.replace(" FROM", ", sum(abs(kw)) AS gross FROM"), COUNTED);
+    room.set(
+        "forecast",
+        &SIFTED_PEAK.replace("max(kw)", "CASE count(gross) WHEN count(*) THEN max(gross) END"),
+        options,
+    );
+    for (index, held) in [(1, UNDECIDED), (2, UNDECIDED), (3, &[])] {
+        room.load(index, [FINE; 2]);
+        room.expect(index, held);
+    }
+}
+
 /// Box 0 feeds a, and box 1 feeds b. The forecast reads a roll-up, and says that it handles gaps.
 fn room_with_two_collectors() -> Room {
     let room = Room::new(&[]);
@@ -240,6 +313,29 @@ fn handled_history_holds_a_key_while_its_backlog_may_come_and_no_longer() {
         room.push("r", index, 0, [FINE, &[]]);
         room.expect(index, held);
     }
+}
+
+#[test]
+fn handled_history_holds_a_key_for_as_long_as_its_backlog_is_being_delivered() {
+    let room = room_with_two_collectors();
+    let (push_a, push_b) =
+        (|index| room.push("r", index, 0, [FINE, &[]]), |index| room.push("r", index, 1, [&[], FINE]));
+    for index in 1..=2 {
+        push_a(index);
+        room.expect(index, &[("b", "")]);
+    }
+    for index in 3..=6 {
+        push_b(index);
+        push_a(index);
+        room.expect(index, &[("b", "looks back on")]);
+        if index == 3 {
+            push_b(2);
+        }
+    }
+    push_b(1);
+    push_a(7);
+    push_b(7);
+    room.expect(7, &[]);
 }
 
 #[test]
@@ -273,6 +369,34 @@ fn a_key_that_has_lost_its_rating_is_not_cleared() {
     room.look_up("ratings", "name,kw\na,20\nb,20\n");
     room.load(3, [OVER; 2]);
     room.expect(3, &[]);
+}
+
+#[test]
+fn a_key_is_not_cleared_if_only_some_of_its_rows_are_judged() {
+    let room = Room::new(&["ratings (feeder VARCHAR, meter BIGINT, kw BIGINT) WITH (lookup = true)"]);
+    room.look_up("ratings", "feeder,meter,kw\na,0,5\na,1,\nb,0,5\nb,1,5\n");
+    room.set("load", "SELECT feeder, meter, sum(kw) AS kw, count(kw) AS n, 1 AS due FROM r GROUP BY 1, 2", COUNTED);
+    let sql = "SELECT feeder, l.kw > r.kw AS is_over FROM results.load l LEFT JOIN ratings r USING (feeder, meter)";
+    room.alert(sql, "--handles-gaps ratings");
+    room.load(0, [OVER; 2]);
+    room.expect(0, BOTH);
+    room.load(1, [FINE; 2]);
+    room.expect(1, &[("a", "is NULL")]);
+}
+
+#[test]
+fn a_dead_meter_holds_only_its_own_key_though_others_gain_meters_by_a_dated_list() {
+    let room = Room::new(&["m (feeder VARCHAR, meter BIGINT, since TIMESTAMP) WITH (lookup = true)"]);
+    let old = String::from_iter(["a,0", "a,1", "b,0", "b,1"].map(|it| format!("{it},2000-01-01\n")));
+    room.look_up("m", &format!("feeder,meter,since\n{old}a,2,{}\n", room.time(1)));
+    let load = "SELECT feeder, sum(kw) AS kw, count(kw) AS n, count(*) AS due
+        FROM m LEFT JOIN r USING (feeder, meter) WHERE since <= window_start() GROUP BY 1";
+    room.set("load", load, &format!("{COUNTED} --lookback 0 --handles-gaps m"));
+    room.alert(OVER_LOAD, "");
+    room.load(0, [OVER; 2]);
+    room.expect(0, BOTH);
+    room.load(1, [&[1, 1, 1], SHORT]);
+    room.expect(1, &[("b", "lacks 50.00%")]);
 }
 
 #[test]
@@ -341,6 +465,7 @@ fn one_count_does_not_speak_for_two_tables_and_what_is_declared_lost_is_not_ther
     room.site.ok(&format!("table declare-lost --cluster c --table other --node n000 --window {}", room.window(1)));
     room.expect(1, &held.map(|it| (it.0, ".2 may lack rows of other")));
     push(2, "r", [FINE; 2]);
+    room.expect(2, &held);
     push(2, "other", [FINE; 2]);
     room.expect(2, &[]);
 }
@@ -382,6 +507,23 @@ fn a_result_without_readings_or_without_a_verdict_is_not_new() {
     says("has no readings");
     room.load(1, [FINE; 2]);
     says("neither true nor false");
+}
+
+#[test]
+fn known_issue_a_new_leader_does_not_list_a_key_that_had_lost_its_row() {
+    let room = room_with_two_collectors();
+    let unknown = |index| {
+        room.expect(index, &[]);
+        room.site.ok_json("warning list --cluster c --json")["alerts"][0]["unknown_count"].clone()
+    };
+    room.set("forecast", "SELECT feeder, kw FROM results.load", "--lookback 0");
+    room.push("r", 1, 1, [&[], FINE]);
+    room.push("r", 1, 0, [FINE, &[]]);
+    eventually("both are clear", || room.site.ok_json("warning list --cluster c --json")["firing"][0].is_null());
+    room.push("r", 2, 0, [FINE, &[]]);
+    assert_eq!(unknown(2), 1);
+    room.restart_leader();
+    assert_eq!(unknown(2), 0);
 }
 
 #[test]

@@ -13,8 +13,9 @@ const WINDOWS: usize = 20;
 /// In windows. Weather of the past would give its windows jobs.
 const AHEAD: i64 = 48;
 const RATING: u32 = 10;
-/// It is NULL for a hole in the weather, unless the rest is over by itself.
-const FORECAST: &str = "SELECT feeder, CASE WHEN count(temp) = 2 OR max(kw + temp) > 10 THEN max(kw + temp) END AS kw
+/// It is NULL for a hole in the weather or a short load, unless the rest is over by itself.
+const FORECAST: &str = "SELECT feeder,
+    CASE WHEN count(temp) = 2 AND min(n) = 2 OR max(kw + temp) > 10 THEN max(kw + temp) END AS kw
     FROM results.load
     LEFT JOIN weather ON ts - INTERVAL '750 minutes' IN (window_start, window_start + INTERVAL '15 minutes')
     WHERE window_start = window_start() - INTERVAL '30 minutes' GROUP BY 1";
@@ -22,6 +23,8 @@ const FORECAST: &str = "SELECT feeder, CASE WHEN count(temp) = 2 OR max(kw + tem
 /// All that the grid has been given.
 #[derive(Default)]
 struct Model {
+    /// The forecast is said to handle gaps in the loads, so only the window that it uses must be whole.
+    has_word: bool,
     /// By window and key, what its meters read and how many of them have come.
     loads: Vec<[(Meters, usize); 2]>,
     temps: Vec<Option<u32>>,
@@ -37,8 +40,9 @@ impl Model {
         let ((meters, come), temps) = (self.loads[now - 2][key], &self.temps[now..now + 2]);
         let kw = temps.iter().flatten().max().map(|temp| temp + meters[..come].iter().sum::<u32>());
         let is_over = self.has_rating[key] && kw > Some(RATING);
-        let is_known =
-            self.has_rating[key] && !temps.contains(&None) && self.loads[now - 2..].iter().all(|it| it[key].1 == 2);
+        let is_whole = |index: usize| self.loads[index][key].1 == 2;
+        let has_history = is_whole(now) && (self.has_word || is_whole(now - 1));
+        let is_known = self.has_rating[key] && !temps.contains(&None) && come == 2 && has_history;
         (is_over || is_known).then_some(is_over)
     }
 
@@ -56,7 +60,8 @@ impl Model {
         println!("{window}: {:?} fire, and {unknown:?} are unknown", self.firing);
         // A result that is neither true nor false for any key is not new.
         let has_hole = self.temps[self.loads.len() - 1..][..2].contains(&None);
-        let is_blind = (0..2).all(|key| !self.has_rating[key] || (has_hole && self.is_over(key).is_none()));
+        let is_null = |key: usize| has_hole || self.loads[self.loads.len() - 3][key].1 < 2;
+        let is_blind = (0..2).all(|key| !self.has_rating[key] || (is_null(key) && self.is_over(key).is_none()));
         eventually("the grid agrees with the model", || {
             let list = room.site.ok_json("warning list --cluster c --json");
             let text = |it: &serde_json::Value| it.as_str().unwrap_or_default().to_owned();
@@ -72,10 +77,11 @@ impl Model {
     }
 }
 
-fn run(seed: u64) {
+fn run(seed: u64, has_word: bool) {
     let room =
         Room::new(&["weather (ts TIMESTAMP, temp BIGINT)", "ratings (feeder VARCHAR, kw BIGINT) WITH (lookup = true)"]);
-    let (site, mut random, mut model) = (&room.site, StdRng::seed_from_u64(seed), Model::default());
+    let (site, mut random, mut model) =
+        (&room.site, StdRng::seed_from_u64(seed), Model { has_word, ..Model::default() });
     let mut files = String::new();
     for index in 0..WINDOWS + 2 {
         let temp = if random.random_bool(0.15) { 20 } else { 0 };
@@ -86,7 +92,8 @@ fn run(seed: u64) {
     site.ok(&format!("load --cluster c --table weather{files}"));
     room.look_up("ratings", "feeder,kw\nnone,0\n");
     room.set("load", LOAD, COUNTED);
-    room.set("forecast", FORECAST, "--lookback 1800 --lookahead 45000 --forecasts --handles-gaps weather");
+    let lookback = if has_word { "--lookback 3600 --handles-gaps results.load" } else { "--lookback 1800" };
+    room.set("forecast", FORECAST, &format!("{lookback} --lookahead 45000 --forecasts --handles-gaps weather"));
     room.alert(
         "SELECT feeder, f.kw > r.kw AS is_over FROM results.forecast f JOIN ratings r USING (feeder)",
         "--handles-gaps ratings",
@@ -128,7 +135,16 @@ fn run(seed: u64) {
     }
 }
 
+fn seeds() -> std::ops::Range<u64> {
+    0..std::env::var("WARNING_SEEDS").map_or(1, |it| it.parse().unwrap())
+}
+
 #[test]
 fn a_chain_warns_and_clears_as_the_model_does() {
-    (0..std::env::var("WARNING_SEEDS").map_or(1, |it| it.parse().unwrap())).for_each(run);
+    seeds().for_each(|seed| run(seed, false));
+}
+
+#[test]
+fn a_chain_that_handles_gaps_in_its_history_is_held_only_by_the_windows_that_it_uses() {
+    seeds().for_each(|seed| run(seed, true));
 }
