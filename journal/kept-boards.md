@@ -15,7 +15,7 @@ The log got no new rule and no new field, and the board's format is that of 0.8.
 
 ## Options that were set aside
 
-These were weighed on paper, or against `crates/warn/tests/levels.rs`. None was measured.
+These were weighed on paper, or against `crates/warn/tests/levels`. None was measured.
 
 | Option | Why not |
 |---|---|

@@ -28,7 +28,7 @@ These were worked out on paper, against the testers' scripts.
 | Option | Why not |
 |---|---|
 | Time a backlog by the judge's clock | Each new leader would begin again, and hold every key that was ever short. The order of a schedule's jobs in the log says when a box came back |
-| Store with each warning the segments that raised it | The board has little room, and the grid never sees what an island raised. The judge remembers which keys fired during a cut, and a new judge holds them all until the cut ends |
+| Store with each warning the segments that raised it | The board has little room, and the grid never sees what an island raised. It was [done after all](bugs/side-that-recovers-first-clears.md), since a new judge held every such key until the cut ended |
 | Take an unanswered lookback as strict, and only say so | New SQL drops the word, so an edit would quietly hold keys for weeks. `schedule set` asks, and `''` is an answer |
 | Let the word excuse a result that is out of reach | A forecast once fell from 435 to 121 kW that way |
 
@@ -40,4 +40,4 @@ The list gives each meter's peak, and a feeder is safe only with its silent mete
 ## What it costs
 
 Every alert needs `--when` and `--expected`, and nearly all need the word. An untrue word can give a false all-clear, where 0.8.0 caught some of those cases.
-While a segment is cut off, a key that lacks anything is unknown on both sides. An island does not know which results of its history are void.
+While a segment is cut off, a key that lacks anything is unknown on both sides.

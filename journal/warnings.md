@@ -15,7 +15,7 @@ Each key of an alert is firing or clear *as of a version*: the window and revisi
 
 ## Options that were set aside
 
-These were weighed on paper, or against the model in `crates/warn/tests/levels.rs`. None was measured on a grid.
+These were weighed on paper, or against the model in `crates/warn/tests/levels`. None was measured on a grid.
 
 | Option | Why not |
 |---|---|

@@ -8,6 +8,6 @@
 
 **Fix.** [Topics are read by name, in parts](../read-back.md), and Alertmanager is asked only for the receiver's own labels.
 
-**Test.** `a_receiver_that_holds_too_much_to_be_read_is_told_all_the_same`. The model's broker in `crates/warn/tests/levels.rs` now drops most of each replay.
+**Test.** `a_receiver_that_holds_too_much_to_be_read_is_told_all_the_same`. The model's broker in `crates/warn/tests/levels` now drops most of each replay.
 
 **Cost.** A broker gets a connection, and a heartbeat, for every 500 topics.

@@ -8,6 +8,6 @@
 
 **Fix.** [Every word is read back](../read-back.md).
 
-**Test.** `a_receiver_that_drops_what_it_acknowledges_is_not_up_to_date` in `crates/warn/tests/levels.rs`.
+**Test.** `a_receiver_that_drops_what_it_acknowledges_is_not_up_to_date` in `crates/warn/tests/levels`.
 
 **Cost.** One more read after each write.

@@ -8,6 +8,6 @@
 
 **Fix.** A true row in the newest result always raises.
 
-**Test.** The naive model in `crates/warn/tests/levels.rs`.
+**Test.** The naive model in `crates/warn/tests/levels`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** An alert needs `--when`, which must be false in all of a key's rows, and the word for its lookup tables.
 
-**Test.** `a_key_is_false_only_if_all_its_rows_are` in `crates/warn/tests/levels.rs`.
+**Test.** `a_key_is_false_only_if_all_its_rows_are` in `crates/warn/tests/levels`.
 
 **Cost.** The alert needs `--handles-gaps`, and the grid cannot check that word.

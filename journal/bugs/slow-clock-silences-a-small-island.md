@@ -8,6 +8,6 @@
 
 **Fix.** An island whose time is not confirmed says that its alerts are stale.
 
-**Test.** `an_island_whose_clock_is_not_confirmed_says_so_and_goes_on_raising` in `crates/warn/tests/levels.rs`.
+**Test.** `an_island_whose_clock_is_not_confirmed_says_so_and_goes_on_raising` in `crates/warn/tests/levels`.
 
 **Cost.** It still cannot raise the present window's keys. An island of one or two boxes says so after a restart, even with right clocks.

@@ -8,6 +8,6 @@
 
 **Fix.** A window is listed once its keys are judged. Until then the last one's unknown keys stand.
 
-**Test.** `unknown_keys_stand_while_the_next_result_is_judged_and_if_that_has_no_rows` in `crates/warn/tests/levels.rs`.
+**Test.** `unknown_keys_stand_while_the_next_result_is_judged_and_if_that_has_no_rows` in `crates/warn/tests/levels`.
 
 **Cost.** None.

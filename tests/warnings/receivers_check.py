@@ -67,6 +67,8 @@ SQL = {
     "pooled": "SELECT feeder, CASE WHEN max(kw + temp) > 10 THEN true WHEN count(temp) = 2 THEN false END AS is_over"
     " FROM results.load, stations WHERE ts = window_end() GROUP BY 1",
     "tolerant": "SELECT 'all' AS feeder, max(kw) > 7 AS is_over, count(kw) AS n, 6 AS due FROM readings GROUP BY 1",
+    "weighed": "SELECT feeder, sum(kw) > 7 AS is_over, sum(kw) AS n, 18 AS due FROM readings GROUP BY 1",
+    "lacking": "SELECT feeder, kw > 10 AS is_over FROM results.load WHERE window_start = window_start()",
     "total": "SELECT 'all' AS feeder, sum(n) AS n, sum(due) AS due FROM results.load GROUP BY 1",
     "recalled": "SELECT feeder, bool_or(kw = 555) AS is_over FROM results.load GROUP BY 1",
     "both": "SELECT feeder, sum(kw) + coalesce((SELECT sum(kw) FROM solar), 0) > 10 AS is_over, count(kw) AS n, 2 AS due FROM readings GROUP BY 1",
@@ -619,6 +621,7 @@ class Warnings(unittest.TestCase):
         eventually(lambda: all(says(it, "") for it in ["recent", "sifted", "both"]))
         loads[own] = SHORT
         eventually(lambda: says("recent", "lacks 50.00%"))
+        eventually(lambda: says("sifted", "has no rows"))
         loads[own] = FINE
         eventually(lambda: says("recent", "looks back on"))
         eventually(lambda: at_alertmanager() == [("both", own)])
@@ -650,7 +653,7 @@ class Warnings(unittest.TestCase):
     def test_an_island_holds_a_key_for_which_a_station_has_no_row(self) -> None:
         own = WEST if leader() < 6 else NORTH
         now = int(time.time()) // WINDOW_S * WINDOW_S
-        times = range(now - 20, now + 600, WINDOW_S)
+        times = range(now - 1500, now + 600, WINDOW_S)
         rows = "".join(f"{iso(it)},mild,0\n" for it in times)
         (ROOT / "stations.csv").write_text(
             f"ts,name,temp\n{iso(times[0])},hot,20\n{rows}"
@@ -676,6 +679,56 @@ class Warnings(unittest.TestCase):
 
         eventually(is_held)
         eventually(lambda: at_alertmanager() == [("pooled", own)])
+
+    def test_an_island_goes_by_what_is_due_and_not_by_a_count_that_has_fallen(
+        self,
+    ) -> None:
+        own = WEST if leader() < 6 else NORTH
+        loads[own] = OVER
+        self.set_alert("weighed", f"{COUNTED} --max-missing 0.5")
+        eventually(lambda: ("weighed", own) in at_alertmanager())
+        # The load stands for the count: 18, then 8 by new SQL, then 6. That lacks a quarter of 8, and two thirds of 18.
+        loads[own] = [4, 4]
+        time.sleep(3 * WINDOW_S)
+        (ROOT / "sorted.sql").write_text(SQL["weighed"] + " ORDER BY 1")
+        xorcast("schedule set --name weighed --sql sorted.sql")
+        time.sleep(3 * WINDOW_S)
+        self.isolate(own)
+        loads[own] = [3, 3]
+        let_island_judge(node(FEEDERS[own])["name"], "weighed", 5)
+        self.assertEqual(at_alertmanager(), [("weighed", own)])
+
+    def test_an_island_clears_nothing_over_history_that_is_void(self) -> None:
+        own, old = WEST if leader() < 6 else NORTH, last_closed() + 2 * WINDOW_S
+        # That window cannot run again without its third meter, as its query would divide by zero.
+        fragile = SQL["load"].replace(
+            "2 AS due",
+            f"count(kw) AS due, 1 // (sum(count(kw)) OVER () - 6 + 99 * (max(ts) <> '{iso(old)}')::INT)",
+        )
+        (ROOT / "third.csv").write_text(f"feeder,meter,ts,kw\n{own},2,{iso(old)},1\n")
+        xorcast("load --table readings third.csv")
+        (ROOT / "fragile.sql").write_text(fragile)
+        (ROOT / "over_fragile.sql").write_text(
+            "SELECT feeder, arg_max(kw, window_start) > 10 AS is_over FROM results.fragile GROUP BY 1"
+        )
+        reach = f"--from {iso(old)} --lookahead 0 --lookback"
+        xorcast(f"schedule set --name fragile --sql fragile.sql {COUNTED} {reach} 0")
+        self.addCleanup(xorcast, "schedule remove --name fragile")
+        self.set_alert("over_fragile", f"{reach} 600 --handles-gaps=")
+        loads[own] = OVER
+        eventually(lambda: ("over_fragile", own) in at_alertmanager())
+        xorcast(
+            f"schedule result --name fragile --window {iso(old)} --output old.csv --wait 60"
+        )
+        xorcast(
+            f"table withdraw --table readings --source @load --window {iso(old)} --file third.csv"
+        )
+        time.sleep(4 * WINDOW_S)
+        self.isolate(own)
+        loads[own], box = FINE, node(FEEDERS[own])["name"]
+        let_island_judge(box, "over_fragile", 4)
+        self.assertIn(("over_fragile", own), at_alertmanager())
+        self.assertIn("is void", xorcast(f"warning list --node {box}"))
 
     def test_an_island_gives_a_chained_result_its_share_of_the_grids(self) -> None:
         own = WEST if leader() < 6 else NORTH
@@ -715,6 +768,47 @@ class Warnings(unittest.TestCase):
                 )
             )
             notices.clear()
+
+    def test_a_side_that_recovers_ends_no_warning_that_the_other_has_too(self) -> None:
+        own = WEST if leader() < 6 else NORTH
+        self.addCleanup(xorcast, "warning dismiss --name tolerant --key all")
+        self.set_alert("tolerant", f"{COUNTED} --max-missing 0.7")
+        box = node(FEEDERS[own])["name"]
+        for first, last in [(SOUTH, own), (own, SOUTH)]:
+            loads[first] = loads[last] = OVER
+            eventually(lambda: ("tolerant", "all") in at_alertmanager())
+            time.sleep(WINDOW_S)
+            self.isolate(own)
+            let_island_judge(box, "tolerant", 3)
+            loads[first] = FINE
+            let_island_judge(box, "tolerant", 3)
+            xorcast(f"cluster fault rejoin {FEEDERS[own] // 3}")
+            own_notices = [it for it in notices if it["labels"].get("key") == "all"]
+            self.assertEqual([it["status"] for it in own_notices], ["firing"])
+            loads[last] = FINE
+            eventually(lambda: at_alertmanager() == [])
+            time.sleep(2)
+            notices.clear()
+
+    def test_both_sides_clear_a_key_that_lacks_no_more_than_before_the_cut(
+        self,
+    ) -> None:
+        own, other = (WEST, NORTH) if leader() < 6 else (NORTH, WEST)
+        self.set_alert(
+            "lacking",
+            f"--lookback {WINDOW_S} --lookahead 0 --handles-gaps results.load --max-missing 0.5",
+        )
+        # Each has lost a meter for good.
+        loads[own] = loads[other] = [19]
+        self.addCleanup(loads.update, {own: FINE, other: FINE})
+        time.sleep(10 * WINDOW_S)
+        self.isolate(own)
+        let_island_judge(node(FEEDERS[own])["name"], "lacking", 3)
+        self.assertLessEqual(
+            {("lacking", own), ("lacking", other)}, set(at_alertmanager())
+        )
+        loads[own] = loads[other] = SHORT
+        eventually(lambda: all(it[0] != "lacking" for it in at_alertmanager()))
 
     def test_an_island_borrows_history_that_a_box_lacks_or_else_clears_nothing(
         self,

@@ -59,6 +59,15 @@ impl State {
             .map(|it| (it.window, self.with_place(self.jobs.at(it.result().position).into_owned())))
     }
 
+    /// The windows in this range whose last result is void.
+    pub fn void_results(&self, schedule: &str, range: &Range<Window>) -> BTreeSet<Window> {
+        let mut comparison = Comparison::new(self);
+        let all = self.results_in(&results_table(schedule), Extent { windows: &BTreeSet::new(), range: Some(range) });
+        all.filter(|it| !it.is_settled && comparison.at(it.result().position).since.is_void)
+            .map(|it| it.window)
+            .collect()
+    }
+
     /// Newest first. Without a range, a named window stands for the schedule's window in which it lies.
     pub(crate) fn results_in<'a>(&'a self, table: &str, extent: Extent) -> impl Iterator<Item = Given> + use<'a> {
         let given = schedule_behind(table).and_then(|name| self.series.get(name)).map(|series| {

@@ -40,7 +40,7 @@ pub struct Label {
 /// How complete and how old the history behind a live result is.
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
 pub struct Recall {
-    /// Those of other schedules' results that it should have read, beside its own time.
+    /// Those of other schedules' results that it should have read, beside its own time, and any of forecasts that it lacks.
     #[n(0)]
     pub windows: u32,
     #[n(1)]

@@ -14,7 +14,7 @@ use crate::life_s;
 pub(crate) const PAGE_BYTES_MAX: u64 = 1 << 20;
 /// Of all pages, before they are compressed to about a quarter.
 const BYTES_MAX: u64 = 512 << 20;
-/// So long a cut can go by the forecasts from before it.
+/// So long a cut can go by the forecasts from before it. They are listed that far beyond what their readers look ahead.
 const AHEAD_S: i64 = 7 * 86_400;
 const AHEAD_WINDOWS_MAX: i64 = 1_000;
 /// Added to the edition of a result whose page has its missing shares.
@@ -39,6 +39,9 @@ pub struct Shelf {
     /// The windows that have rows, but too many to be listed.
     #[cbor(n(6), default)]
     pub too_large: BTreeSet<Window>,
+    /// Of a table of forecasts: later windows are not listed.
+    #[n(7)]
+    pub horizon: Option<Window>,
 }
 
 impl Shelf {
@@ -52,6 +55,7 @@ impl Shelf {
             // A later window may have got its result since the listing.
             (None, None) => {
                 self.too_large.contains(&window)
+                    || self.horizon.is_some_and(|it| it < window)
                     || (self.table.is_none() && self.listed.range(window..).next().is_none())
             }
         }
@@ -65,6 +69,8 @@ pub struct Listed {
     pub edition: u64,
     #[n(1)]
     pub is_provisional: bool,
+    #[cbor(n(2), default)]
+    pub is_void: bool,
 }
 
 /// Why a schedule has no live results, if it has none.
@@ -133,9 +139,16 @@ pub(crate) fn list(state: &State, now_unix_s: i64) -> History {
     for (name, shelf) in &mut history {
         let source = schedule_behind(name).and_then(|name| all.iter().find(|it| it.name == name));
         shelf.table = state.input().table(name);
-        let pages = match (source, &shelf.table) {
+        shelf.horizon = shelf.table.as_ref().map(|Table { window_s, .. }| {
+            let readers = chains.iter().filter(|it| it.schedule.tables.contains(name));
+            let reach_s =
+                readers.map(|it| i64::from(it.schedule.window_s) + i64::from(it.reach.lookahead_s.unwrap_or(0))).max();
+            let ahead_s = reach_s.unwrap_or(0) + AHEAD_S.min(AHEAD_WINDOWS_MAX * i64::from(*window_s));
+            Window::containing(now_unix_s + ahead_s, *window_s)
+        });
+        let pages = match (source, shelf.table.as_ref().zip(shelf.horizon)) {
             (Some(source), _) => Ok(results(state, source, has_shares, now_unix_s - shelf.span_s, now_unix_s)),
-            (None, Some(table)) => forecasts(state, table, now_unix_s - shelf.span_s, now_unix_s),
+            (None, Some((table, horizon))) => forecasts(state, table, now_unix_s - shelf.span_s, now_unix_s, horizon),
             (None, None) => Err(format!("table {name:?} is gone")),
         };
         let pages = pages.and_then(|pages| match pages.iter().map(|it| it.2).sum::<u64>() {
@@ -171,13 +184,16 @@ fn steps(from_unix_s: i64, to_unix_s: i64, window_s: u32) -> impl Iterator<Item 
 }
 
 fn results(state: &State, of: &RankedSchedule, has_shares: bool, from_unix_s: i64, now_unix_s: i64) -> Pages {
+    let [from, to] = [from_unix_s, now_unix_s].map(|it| Window::containing(it, of.schedule.window_s));
+    let void = state.void_results(&of.name, &(from..window_after(to, 1)));
     let page = |window| {
-        let job = state.result(&of.name, window)?;
+        let (job, is_void) = (state.result(&of.name, window)?, void.contains(&window));
         Some((
             window,
             Listed {
                 edition: u64::from(job.revision) + if has_shares { WITH_SHARES } else { 0 },
-                is_provisional: job.is_provisional(),
+                is_provisional: job.is_provisional() || is_void,
+                is_void,
             },
             job.output_bytes()?,
         ))
@@ -191,17 +207,17 @@ fn forecasts(
     Table { name, window_s, .. }: &Table,
     from_unix_s: i64,
     now_unix_s: i64,
+    horizon: Window,
 ) -> Result<Pages, String> {
     let page = |window| {
         let own = state.input().window(name, window);
         (own.stored.rows > 0).then_some((
             window,
-            Listed { edition: own.changed_at, is_provisional: false },
+            Listed { edition: own.changed_at, is_provisional: false, is_void: false },
             own.stored.bytes,
         ))
     };
-    let ahead_s = AHEAD_S.min(AHEAD_WINDOWS_MAX * i64::from(*window_s));
-    let pages = Pages::from_iter(steps(from_unix_s, now_unix_s + ahead_s, *window_s).filter_map(page));
+    let pages = Pages::from_iter(steps(from_unix_s, horizon.start_unix_s, *window_s).filter_map(page));
     let next = window_after(Window::containing(now_unix_s, *window_s), (*window_s).into());
     match pages.last() {
         Some(last) if last.0 > next => Ok(pages),

@@ -1,6 +1,6 @@
 //! What is firing, and what has lately been cleared. A stored format.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 use xorcast_model::{SegmentId, Window, cbor};
@@ -61,6 +61,9 @@ pub struct Warning {
     /// The lives of those receivers that have had it and forget what has ended, oldest first.
     #[n(4)]
     pub told: Vec<u32>,
+    /// The segments that the last result which had it could not read.
+    #[cbor(n(5), default)]
+    pub unread: BTreeSet<SegmentId>,
 }
 
 /// A receiver has had these warnings, each by its `since`, in this life of its.
@@ -89,6 +92,12 @@ impl Topic {
     }
 }
 
+impl Warning {
+    pub(crate) fn new(since: Version, version: Version, figures: Figures) -> Self {
+        Self { since, version, figures, grounded: None, told: Vec::new(), unread: BTreeSet::new() }
+    }
+}
+
 impl Level {
     pub(crate) fn version(&self) -> Option<Version> {
         self.warning.as_ref().map(|it| it.version).max(self.cleared)
@@ -100,8 +109,11 @@ impl Level {
         let is_dismissed = self.warning.is_none() && self.cleared.is_some_and(is_dismissal);
         if Some(version) > self.version() && (is_grounded || !is_dismissed) {
             let since = if Some(since) > self.cleared { since } else { version };
-            let new = Warning { since, version, figures: Figures::new(), grounded: None, told: Vec::new() };
-            self.warning = Some(Warning { version, figures: figures.clone(), ..self.warning.take().unwrap_or(new) });
+            let new = Warning::new(since, version, figures.clone());
+            self.warning = Some(match self.warning.take() {
+                Some(Warning { since, grounded, told, .. }) => Warning { since, grounded, told, ..new },
+                None => new,
+            });
         }
         if let Some(warning) = self.warning.as_mut().filter(|it| is_grounded && it.version == version) {
             warning.grounded = Some(version);
@@ -151,7 +163,7 @@ impl Board {
                 (None, _) => {
                     level.clear(Version::after(version.defined_unix_ms, Window::containing(now_unix_ms / 1000, 1)))
                 }
-                (Some(sentry), Subject::Key(key)) => match sentry.verdict(key, now_unix_ms) {
+                (Some(sentry), Subject::Key(key)) => match sentry.verdict(key, level.warning.as_ref(), now_unix_ms) {
                     Verdict::Clear(version) => level.clear(version),
                     _ => bytes += key.len() + LEVEL_BYTES,
                 },
@@ -165,7 +177,7 @@ impl Board {
             let topic = |subject| Topic { alert: alert.clone(), subject };
             let mut is_full = false;
             for key in sentry.candidates() {
-                let Verdict::Firing(version, figures) = sentry.verdict(key, now_unix_ms) else { continue };
+                let Verdict::Firing(version, figures) = sentry.verdict(key, None, now_unix_ms) else { continue };
                 let topic = topic(Subject::Key(key.clone()));
                 if self.levels.get(&topic).is_none_or(|it| it.warning.is_none()) {
                     bytes += key.len() + LEVEL_BYTES;
@@ -174,7 +186,13 @@ impl Board {
                         continue;
                     }
                 }
-                self.levels.entry(topic).or_default().raise(version, version, figures, sentry.is_grounded(key));
+                let level = self.levels.entry(topic).or_default();
+                level.raise(version, version, figures, sentry.is_grounded(key));
+                if let Some((own, unread)) =
+                    level.warning.as_mut().filter(|it| it.version == version).zip(sentry.unread())
+                {
+                    own.unread.clone_from(unread);
+                }
             }
             let stale = topic(Subject::Stale(place.island));
             let says = |reason: String| Figures::from([("reason".into(), reason)]);
@@ -224,15 +242,17 @@ impl Board {
         *level = Level { warning: None, cleared: own.max(Some(version)) };
     }
 
-    /// For the log. If it is too long it sheds the figures, then what results have cleared, and then what operators have.
+    /// For the log. If it is too long it sheds the figures, then what results have cleared, what operators have, and
+    /// what would excuse a key during a cut.
     pub fn seal(&mut self) -> Vec<u8> {
-        let sheddings: [fn(&mut Self); 3] = [
+        let sheddings: [fn(&mut Self); 4] = [
             |board| {
                 let keys = board.levels.iter_mut().filter(|it| matches!(it.0.subject, Subject::Key(_)));
                 keys.flat_map(|it| &mut it.1.warning).for_each(|it| it.figures.clear());
             },
             |board| board.levels.retain(|_, it| it.warning.is_some() || it.cleared.is_some_and(Version::is_operators)),
             |board| board.levels.retain(|_, level| level.warning.is_some()),
+            |board| board.levels.values_mut().flat_map(|it| &mut it.warning).for_each(|it| it.unread.clear()),
         ];
         let mut sealed = cbor::encode_compressed(self);
         for shed in sheddings {

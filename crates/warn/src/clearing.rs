@@ -18,8 +18,6 @@ pub struct Chain {
     pub records: BTreeMap<String, Record>,
     /// The segments of whose readings its newest results have none, though there may be some.
     pub unread: BTreeSet<SegmentId>,
-    /// By key, the same for the last result in which it fired, as far as the judge has seen that.
-    pub unread_when_fired: BTreeMap<String, Arc<BTreeSet<SegmentId>>>,
 }
 
 /// One result.
@@ -33,6 +31,8 @@ pub struct Record {
     pub tally: Arc<Tally>,
     /// If readings that it lacks may merely be late, the results of the windows just before.
     pub before: Option<Vec<Arc<Tally>>>,
+    /// If the chain has unread segments, the last results that still read them.
+    pub before_cut: Vec<Arc<Tally>>,
     /// By table.
     pub reads: BTreeMap<String, Read>,
 }
@@ -73,6 +73,10 @@ pub struct Judgement {
     pub clear: BTreeSet<String>,
     /// The other keys of the newest results, each with the reason.
     pub doubts: BTreeMap<String, Arc<str>>,
+    /// Those of the doubts that are only by the cut, and lack no more than before it. See [`Self::excuses`].
+    pub unmoved: BTreeSet<String>,
+    /// See [`Chain::unread`].
+    pub unread: BTreeSet<SegmentId>,
     /// A reason that holds for any key.
     pub holds_all: Option<Arc<str>>,
     /// Those of which the newest results count any readings, firing or not. `None` if none of them counts by the key.
@@ -148,8 +152,10 @@ impl Record {
     }
 }
 
-/// Gives a reason for a key, its place, and whether a cut may hide its readings.
-type Doubt<'a> = &'a dyn Fn(&String, usize, bool) -> Option<Arc<str>>;
+/// Gives a reason for a key and its place.
+type Doubt<'a> = &'a dyn Fn(&String, usize) -> Option<Arc<str>>;
+
+const OUT_OF_REACH: &str = "which may lie on a segment out of reach";
 
 /// One result that a key must pass.
 struct Test<'a> {
@@ -163,8 +169,9 @@ impl Test<'_> {
     fn doubt(&self, place: usize, missing_max: f64, is_cut_off: bool) -> Option<String> {
         let Self { name, record, counting, is_newest } = *self;
         let is_allowed = |share: u16| f64::from(share) / f64::from(WHOLE) <= missing_max;
-        let is_usual = |share: u16, before: &[Arc<Tally>]| {
-            before.iter().any(|it| matches!(it.mark(place), Mark::Lacks(then) if then >= share && is_allowed(then)))
+        let as_short = |share: u16, earlier: &[Arc<Tally>]| {
+            let marks = earlier.iter().map(|it| it.mark(place));
+            marks.filter(|it| matches!(*it, Mark::Lacks(then) if then >= share && is_allowed(then))).count()
         };
         let lacks = |share: u16| format!("lacks {:.2}% of its readings", f64::from(share) / 100.0);
         let what = match record.tally.mark(place) {
@@ -174,8 +181,10 @@ impl Test<'_> {
             Mark::Lacks(0) => return None,
             Mark::Lacks(share) if !is_allowed(share) => lacks(share),
             Mark::Lacks(_) if !is_newest => return None,
-            Mark::Lacks(share) if is_cut_off => format!("{}, which may lie on a segment out of reach", lacks(share)),
-            Mark::Lacks(share) if record.before.as_ref().is_none_or(|it| is_usual(share, it)) => return None,
+            Mark::Lacks(share) if is_cut_off && 2 * as_short(share, &record.before_cut) <= record.before_cut.len() => {
+                format!("{}, {OUT_OF_REACH}", lacks(share))
+            }
+            Mark::Lacks(share) if record.before.as_ref().is_none_or(|it| as_short(share, it) > 0) => return None,
             Mark::Lacks(_) => "lacks readings that may yet come".into(),
             Mark::Excess => "counts more of its readings than are due".into(),
             Mark::Named | Mark::Unstated { .. } => "does not say how many of its readings are due".into(),
@@ -203,14 +212,15 @@ impl Chain {
         }
         Ok(tests)
     }
-
-    /// A warning may rest on readings that only another judge has, unless it last fired without those.
-    fn is_cut_off_from(&self, key: &str) -> bool {
-        !self.unread.is_empty() && self.unread_when_fired.get(key).is_none_or(|then| !self.unread.is_subset(then))
-    }
 }
 
 impl Judgement {
+    /// Whether a key's warning ends in spite of the cut. The other side has none of its readings, so it cannot find that
+    /// it fires, and the result that last had the warning did not read that side either.
+    pub fn excuses(&self, key: &str, unread_when_fired: &BTreeSet<SegmentId>) -> bool {
+        self.unmoved.contains(key) && self.unread.is_subset(unread_when_fired)
+    }
+
     /// For a result whose chain cannot be examined.
     pub fn blind(reason: String, finding: &Finding) -> Self {
         let holds_all = Arc::<str>::from(&*reason);
@@ -244,19 +254,24 @@ pub fn judge(terms: &Terms, statements: &Statements, chain: &Chain, ledger: &Led
     });
     let is_present = |place| newest().any(|it| it.record.tally.mark(place) != Mark::Absent);
     let keys = ledger.places.iter().filter(|it| is_present(*it.1) && !finding.firing.contains_key(it.0));
-    let mut open = Vec::from_iter(keys.map(|(key, &place)| (key, place, chain.is_cut_off_from(key))));
-    let mut doubts = BTreeMap::new();
+    let (mut open, mut doubts) = (Vec::from_iter(keys.map(|(key, &place)| (key, place))), BTreeMap::new());
     let mut strike = |doubt: Doubt| {
-        open.retain(|&(key, place, is_cut_off)| {
-            doubt(key, place, is_cut_off).map(|reason| doubts.insert(key.clone(), reason)).is_none()
+        let struck = open.extract_if(.., |(key, place)| {
+            doubt(key, *place).map(|reason| doubts.insert(String::clone(key), reason)).is_some()
         });
+        BTreeSet::from_iter(struck.map(|it| it.0.clone()))
     };
-    strike(&|_, _, _| holds_all.clone());
+    let is_cut_off = !chain.unread.is_empty();
+    strike(&|_, _| holds_all.clone());
     for test in &tests {
-        strike(&|_, place, is_cut_off| test.doubt(place, terms.missing_max, is_cut_off).map(Arc::from));
+        strike(&|_, place| test.doubt(place, terms.missing_max, is_cut_off).map(Arc::from));
     }
-    strike(&|key, _, _| (!finding.safe.contains(key)).then(|| "the alert's condition is NULL for it".into()));
+    strike(&|key, _| (!finding.safe.contains(key)).then(|| "the alert's condition is NULL for it".into()));
+    let unmoved = strike(&|_, place| {
+        let is_short = |it: &&Test| matches!(it.record.tally.mark(place), Mark::Lacks(1..));
+        Some(format!("{} lacks readings, {OUT_OF_REACH}", newest().find(is_short).filter(|_| is_cut_off)?.name).into())
+    });
     let may_lack_keys = newest().any(|it| it.record.reads.values().any(|read| read.is_short[0]));
     let clear = open.into_iter().map(|it| it.0.clone()).collect();
-    Judgement { clear, doubts, holds_all, heard, blind, may_lack_keys }
+    Judgement { clear, doubts, unmoved, unread: chain.unread.clone(), holds_all, heard, blind, may_lack_keys }
 }

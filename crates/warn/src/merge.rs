@@ -12,9 +12,8 @@ impl Level {
         let cleared = self.cleared.max(other.cleared);
         let standing = [self.warning, other.warning].into_iter().flatten().filter(|it| Some(it.version) > cleared);
         let warning = standing.reduce(|a, b| {
-            let (version, figures) =
-                if b.version > a.version { (b.version, &b.figures) } else { (a.version, &a.figures) };
-            let (figures, grounded) = (figures.clone(), a.grounded.max(b.grounded));
+            let Warning { version, figures, unread, .. } = if b.version > a.version { &b } else { &a }.clone();
+            let grounded = a.grounded.max(b.grounded);
             let age = |it: &Warning| (Some(it.since) < cleared, it.since);
             let (mut first, second) = if age(&b) < age(&a) { (b, a) } else { (a, b) };
             for life in second.told.into_iter().filter(|_| second.since == first.since) {
@@ -22,7 +21,7 @@ impl Level {
                     first.told.push(life);
                 }
             }
-            Warning { version, figures, grounded, ..first }
+            Warning { version, figures, grounded, unread, ..first }
         });
         Self { warning, cleared }
     }

@@ -1,12 +1,12 @@
 //! An alert's newest finding, and whether that is stale.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use xorcast_model::{SegmentId, Window};
 
 use crate::finding::KEYS_MAX;
-use crate::{Figures, Finding, Judgement, Sight, Version};
+use crate::{Figures, Finding, Judgement, Sight, Version, Warning};
 
 /// What an operator has said of an alert.
 #[derive(Clone, Debug, PartialEq)]
@@ -29,8 +29,6 @@ pub struct Sentry {
     pub is_excused: bool,
     /// Why its box cannot tell which window has closed last. The alert then counts as stale.
     pub clock_doubt: Option<String>,
-    /// See [`crate::Chain::unread_when_fired`]. It is kept here while other schedules change.
-    pub unread_when_fired: BTreeMap<String, Arc<BTreeSet<SegmentId>>>,
     newest: Option<Arc<Finding>>,
     /// The newest that is not pending. Its unknown keys stand until the next is judged.
     judged: Option<Arc<Finding>>,
@@ -52,8 +50,8 @@ pub(crate) enum Verdict<'a> {
 impl Sentry {
     /// Results are owed after `presumed`.
     pub fn new(terms: Terms, presumed: Window) -> Self {
-        let (newest, judged, sighted, failure, clock_doubt, unread_when_fired) = Default::default();
-        Self { terms, is_excused: false, clock_doubt, unread_when_fired, newest, judged, sighted, presumed, failure }
+        let (newest, judged, sighted, failure, clock_doubt) = Default::default();
+        Self { terms, is_excused: false, clock_doubt, newest, judged, sighted, presumed, failure }
     }
 
     /// One that is older than the last changes nothing.
@@ -109,7 +107,7 @@ impl Sentry {
         self.judged.iter().flat_map(move |finding| {
             let judged = finding.judgement().into_iter().flat_map(|it| it.clear.iter().chain(it.doubts.keys()));
             let keys = BTreeSet::from_iter(judged.chain(finding.firing.keys()));
-            keys.into_iter().filter_map(move |key| match self.verdict_by(finding, key, now_unix_ms) {
+            keys.into_iter().filter_map(move |key| match self.verdict_by(finding, key, None, now_unix_ms) {
                 Verdict::Unknown(reason) => Some((key, reason)),
                 _ => None,
             })
@@ -133,16 +131,27 @@ impl Sentry {
         self.newest.as_ref().is_some_and(|it| it.sight != Sight::Pending && it.has_readings_of(key) != Some(false))
     }
 
+    /// By the newest finding, once that has been judged.
+    pub(crate) fn unread(&self) -> Option<&BTreeSet<SegmentId>> {
+        Some(&self.newest.as_ref()?.judgement()?.unread)
+    }
+
     pub(crate) fn candidates(&self) -> impl Iterator<Item = &String> {
         self.newest.iter().flat_map(|it| it.firing.keys())
     }
 
-    pub(crate) fn verdict(&self, key: &str, now_unix_ms: i64) -> Verdict<'_> {
+    pub(crate) fn verdict(&self, key: &str, warning: Option<&Warning>, now_unix_ms: i64) -> Verdict<'_> {
         let no_result = || Verdict::Unknown("the alert has no result in reach".into());
-        self.newest.as_ref().map_or_else(no_result, |it| self.verdict_by(it, key, now_unix_ms))
+        self.newest.as_ref().map_or_else(no_result, |it| self.verdict_by(it, key, warning, now_unix_ms))
     }
 
-    fn verdict_by<'a>(&self, finding: &'a Finding, key: &str, now_unix_ms: i64) -> Verdict<'a> {
+    fn verdict_by<'a>(
+        &self,
+        finding: &'a Finding,
+        key: &str,
+        warning: Option<&Warning>,
+        now_unix_ms: i64,
+    ) -> Verdict<'a> {
         let version = finding.version;
         match finding.firing.get(key) {
             // To an island, every feeder that lies elsewhere looks dead.
@@ -156,7 +165,9 @@ impl Sentry {
             None if self.is_stale(version.window, now_unix_ms) => {
                 Verdict::Unknown(format!("the newest result, of {}, is stale", version.window))
             }
-            None => finding.doubt(key).map_or(Verdict::Clear(version), Verdict::Unknown),
+            None => finding
+                .doubt(key, warning.map_or(&BTreeSet::new(), |it| &it.unread))
+                .map_or(Verdict::Clear(version), Verdict::Unknown),
         }
     }
 

@@ -183,14 +183,24 @@ impl Statements {
 mod tests {
     use super::*;
 
-    #[test]
-    fn before_an_upgrade_is_finalized_the_advice_says_so() {
+    /// Of an alert that has neither `--when` nor the word for its ratings, before an upgrade is finalized.
+    fn omissions_half_way() -> Vec<Omission> {
         let inputs = [("r".into(), Input::Readings), ("ratings".into(), Input::Lookup)].into();
         let own = Statement { counting: Counting::Stated, inputs, ..Statement::default() };
         let statements = Statements { is_half_way: true, ..Statements::new("a".into(), [("a".into(), own)].into()) };
         let terms =
             Terms { key: "k".into(), when: None, missing_max: 0.0, window_s: 1, stale_after_ms: 0, defined_unix_ms: 0 };
-        let told = statements.omissions(&terms).into_iter().map(|it| (it.must_wait, it.advice.contains("--finalize")));
+        statements.omissions(&terms)
+    }
+
+    #[test]
+    fn known_issue_an_alert_that_needs_a_word_holds_all_keys_until_an_upgrade_is_finalized() {
+        assert!(omissions_half_way().iter().any(|it| it.must_wait && it.holds_all));
+    }
+
+    #[test]
+    fn before_an_upgrade_is_finalized_the_advice_says_so() {
+        let told = omissions_half_way().into_iter().map(|it| (it.must_wait, it.advice.contains("--finalize")));
         assert_eq!(Vec::from_iter(told), [(false, false), (true, true)]);
     }
 }

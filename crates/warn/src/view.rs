@@ -98,7 +98,7 @@ impl View {
     /// Why the newest result neither confirms nor clears this warning.
     pub fn doubt(&self, Topic { alert, subject }: &Topic) -> Option<String> {
         let (Subject::Key(key), Some(sentry)) = (subject, self.sentries.get(alert)) else { return None };
-        if let Verdict::Unknown(reason) = sentry.verdict(key, self.unix_ms) { Some(reason) } else { None }
+        if let Verdict::Unknown(reason) = sentry.verdict(key, None, self.unix_ms) { Some(reason) } else { None }
     }
 
     pub(crate) fn is_pending(&self, topic: &Topic) -> bool {
@@ -119,6 +119,9 @@ impl View {
             // An island may have the warning from the log. Its reason would then take turns with the leader's.
             let has_reason = !self.is_pending(topic) && (self.place.island.is_none() || version.is_live());
             let unknown = self.doubt(topic).filter(|_| !self.is_pending(topic));
+            // During a cut, a result without readings of the key must not outrun the judge that has them.
+            let is_cut_off = !self.place.away.is_empty() && matches!(topic.subject, Subject::Key(_));
+            let version = if is_cut_off { grounded.as_ref().unwrap_or(since).max(since) } else { version };
             let notice = |since| Notice {
                 topic: topic.clone(),
                 is_firing: true,
@@ -163,7 +166,7 @@ impl View {
         let level = |Notice { topic, since, version, figures, .. }: &Notice| {
             let window = since.split('.').next().and_then(|it| it.parse().ok()).unwrap_or(version.window);
             let since = Version::before(version.defined_unix_ms, window).min(*version);
-            let warning = Warning { since, version: *version, figures: figures.clone(), grounded: None, told: vec![] };
+            let warning = Warning::new(since, *version, figures.clone());
             (topic.clone(), Level { warning: Some(warning), cleared: None })
         };
         Board { levels: held.iter().filter(is_stray).map(level).collect() }
@@ -175,7 +178,7 @@ impl View {
         let sentry = self.sentries.get(&topic.alert).filter(|_| level.is_none_or(|it| it.warning.is_none()));
         let found = sentry.and_then(|sentry| match &topic.subject {
             Subject::Key(key) => {
-                if let Verdict::Clear(version) = sentry.verdict(key, self.unix_ms) {
+                if let Verdict::Clear(version) = sentry.verdict(key, None, self.unix_ms) {
                     Some(version)
                 } else {
                     None

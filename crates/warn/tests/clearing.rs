@@ -22,6 +22,7 @@ struct Made {
     /// `None` if it has no column of the key's name.
     rows: Option<Vec<Row>>,
     before: Option<Vec<String>>,
+    before_cut: Vec<String>,
 }
 
 struct History {
@@ -126,7 +127,11 @@ fn draw(seed: u64) -> History {
             };
             let before = (window - 2..window).map(|it| format!("{name}@{it}")).filter(|it| results.contains_key(it));
             let before = dice.0.random_bool(0.3).then(|| before.collect());
-            results.extend((!dice.fault(0.5)).then(|| (format!("{name}@{window}"), Made { record, rows, before })));
+            let before_cut = (window - 5..window - 1).map(|it| format!("{name}@{it}"));
+            let before_cut = before_cut.filter(|it| results.contains_key(it)).collect();
+            results.extend(
+                (!dice.fault(0.5)).then(|| (format!("{name}@{window}"), Made { record, rows, before, before_cut })),
+            );
         }
     }
     let (when, missing_max) =
@@ -159,6 +164,15 @@ impl Made {
     }
 }
 
+/// How a key stands to the segments that are out of reach.
+#[derive(Clone, Copy)]
+enum Cut {
+    None,
+    /// The last result in which it fired lacked all of them too.
+    FiredWithout,
+    Other,
+}
+
 /// The twin.
 impl History {
     fn rests_on_a_count(&self, input: &Input) -> bool {
@@ -181,8 +195,8 @@ impl History {
         })
     }
 
-    fn passes(&self, name: &str, key: &str, is_newest: bool, is_cut_off: bool) -> bool {
-        let made @ Made { record, rows, before } = &self.results[name];
+    fn passes(&self, name: &str, key: &str, is_newest: bool, cut: Cut) -> bool {
+        let made @ Made { record, rows, before, before_cut } = &self.results[name];
         let (own, most) = (&self.schedules[&record.schedule], self.terms.missing_max);
         let has_readings = rows.iter().flatten().any(|it| it.1 > Some(0));
         if record.flaw.is_some()
@@ -193,11 +207,15 @@ impl History {
         }
         if own.counting == Counting::Stated {
             let usual = before.iter().flatten().filter_map(|it| self.results[it].share(key)).filter(|&it| it <= most);
-            let excused = match before {
+            let if_late = if before.is_some() { usual.fold(0.0, f64::max) } else { most };
+            let earlier = before_cut.iter().map(|it| self.results[it].share(key).filter(|&it| it <= most));
+            let mut earlier = Vec::from_iter(earlier.map(|it| it.unwrap_or(0.0)));
+            earlier.sort_by(|a, b| b.total_cmp(a));
+            let excused = match cut {
                 _ if !is_newest => most,
-                _ if is_cut_off => 0.0,
-                Some(_) => usual.fold(0.0, f64::max),
-                None => most,
+                Cut::None => if_late,
+                Cut::FiredWithout => if_late.min(earlier.get(earlier.len() / 2).copied().unwrap_or(0.0)),
+                Cut::Other => 0.0,
             };
             if made.share(key).is_none_or(|it| it > excused) {
                 return false;
@@ -214,8 +232,7 @@ impl History {
                 }
             };
             let link_passes = |link: &Link| {
-                let passes =
-                    |is_newest| link.result.as_ref().is_some_and(|it| self.passes(it, key, is_newest, is_cut_off));
+                let passes = |is_newest| link.result.as_ref().is_some_and(|it| self.passes(it, key, is_newest, cut));
                 match link.kind {
                     LinkKind::Own => passes(is_newest),
                     LinkKind::OutOfReach => false,
@@ -229,12 +246,12 @@ impl History {
         })
     }
 
-    fn is_clear(&self, top: &str, key: &str, is_cut_off: bool) -> bool {
+    fn is_clear(&self, top: &str, key: &str, cut: Cut) -> bool {
         self.terms.when.is_some()
             && self.rests_on_a_count(&Input::Results(self.alert.clone()))
             && self.has_all_words(&self.alert)
             && self.results[top].rows_of(key).iter().all(|it| it.3 == Some(false))
-            && self.passes(top, key, true, is_cut_off)
+            && self.passes(top, key, true, cut)
     }
 }
 
@@ -252,10 +269,12 @@ fn check(seed: u64) -> [usize; 2] {
     let tallies = BTreeMap::from_iter(results.iter().map(|(name, made)| (name, tally(made))));
     let record = |(name, made): (&String, &Made)| {
         let before = made.before.as_ref().map(|it| it.iter().map(|it| tallies[it].clone()).collect());
-        (name.clone(), Record { tally: tallies[name].clone(), before, ..made.record.clone() })
+        let before_cut = made.before_cut.iter().map(|it| tallies[it].clone()).collect();
+        (name.clone(), Record { tally: tallies[name].clone(), before, before_cut, ..made.record.clone() })
     };
     let (statements, mut counts) = (Statements::new(alert.clone(), schedules.clone()), [0; 2]);
     let mut chain = Chain { records: results.iter().map(record).collect(), ..Chain::default() };
+    let mut unread_when_fired = BTreeMap::<String, BTreeSet<_>>::new();
     for window in (0..WINDOWS).filter(|it| results.contains_key(&format!("{alert}@{it}"))) {
         chain.top = format!("{alert}@{window}");
         chain.unread = (0..2).filter(|_| random.random_bool(0.2)).map(SegmentId).collect();
@@ -263,16 +282,24 @@ fn check(seed: u64) -> [usize; 2] {
         let finding = Finding::read(version, results[&chain.top].csv().as_bytes(), terms).unwrap();
         let judgement = judge(terms, &statements, &chain, &ledger, &finding);
         for key in KEYS {
-            let is_cut_off =
-                chain.unread.iter().any(|it| chain.unread_when_fired.get(key).is_none_or(|then| !then.contains(it)));
-            let is_clear = history.is_clear(&chain.top, key, is_cut_off);
-            assert_eq!(judgement.clear.contains(key), is_clear, "seed {seed}, {key} in {}: {judgement:?}", chain.top);
+            let then = unread_when_fired.get(key).cloned().unwrap_or_default();
+            let cut = match chain.unread.iter().all(|it| then.contains(it)) {
+                _ if chain.unread.is_empty() => Cut::None,
+                true => Cut::FiredWithout,
+                false => Cut::Other,
+            };
+            let is_clear = history.is_clear(&chain.top, key, cut);
+            assert_eq!(
+                judgement.clear.contains(key) || judgement.excuses(key, &then),
+                is_clear,
+                "seed {seed}, {key} in {}: {judgement:?}",
+                chain.top
+            );
             let is_listed = finding.firing.contains_key(key) || is_clear || judgement.doubts.contains_key(key);
             assert!(is_listed || results[&chain.top].rows_of(key).is_empty(), "seed {seed}: {key} has no reason");
             counts[usize::from(!is_clear)] += usize::from(finding.safe.contains(key));
         }
-        let unread = Arc::new(BTreeSet::clone(&chain.unread));
-        chain.unread_when_fired.extend(finding.firing.into_keys().map(|key| (key, unread.clone())));
+        unread_when_fired.extend(finding.firing.into_keys().map(|key| (key, chain.unread.clone())));
     }
     counts
 }

@@ -204,6 +204,10 @@ impl Node {
             for (window, rows) in all.iter().filter(|it| is_results && *it.0 < window) {
                 recall.note(*window, rows.as_ref().map(|it| matches!(it, Rows::Kept { is_provisional: false, .. })));
             }
+            let shelf = setting.briefing.history.get(table).filter(|_| !is_results);
+            let lacking =
+                all.iter().filter(|it| it.1.is_none() && shelf.is_some_and(|own| own.may_have_more(*it.0, None)));
+            lacking.for_each(|it| recall.note(*it.0, None));
             inputs.insert(table.clone(), all);
         }
         let named = inputs.values().flat_map(BTreeMap::values).flatten().map(|rows| match rows {

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use xorcast_catalog::{RankedSchedule, schedule_behind, window_after};
 use xorcast_live::{Briefing, Page, PageId, Shelf};
+use xorcast_model::engine::RESULTS_PREFIX;
 use xorcast_model::{SegmentId, Window};
 use xorcast_warn::{Input, Link, LinkKind, Read, Record, Statement, Statements, Terms};
 
-use super::ground::{Draft, Ground, Grounds};
+use super::ground::{Draft, Ground, Grounds, WINDOWS_BEFORE};
 use crate::live::{Made, Rows};
 use crate::{Error, Node, Result};
 
@@ -51,9 +52,17 @@ pub(super) async fn draft(
             _ => None,
         };
         draft.before.insert(ground.name(), before.into_iter().map(Ground::Live).collect());
+        draft.before_cut.insert(ground.name(), last_committed(&briefing, ground.schedule()));
     }
     draft.chain.unread = unread;
     Ok(draft)
+}
+
+/// A box has them only if some schedule looks back on them.
+fn last_committed(briefing: &Briefing, schedule: &str) -> Vec<Ground> {
+    let table = format!("{RESULTS_PREFIX}{schedule}");
+    let listed = briefing.history.get(&table).into_iter().flat_map(|it| it.listed.iter().rev()).take(WINDOWS_BEFORE);
+    listed.map(|(&window, it)| Ground::Kept(schedule.into(), PageId::new(&table, window, it.edition))).collect()
 }
 
 impl PageSegments {
@@ -113,8 +122,15 @@ impl Clerk<'_> {
         }
         let unconfirmed = of.schedule.tables.iter().find(|&it| is_newest && self.briefing.unconfirmed.contains(it));
         let flaw = unconfirmed.map(|table| format!("reads table {table:?}, which is not confirmed"));
+        let flaw = self.is_void(ground).then(|| "is void".into()).or(flaw);
         let is_of_earlier_sql = recipe.is_some_and(|it| it.query.sql != of.schedule.sql);
         Ok(Record { schedule: of.name.clone(), is_of_earlier_sql, flaw, reads, ..Record::default() })
+    }
+
+    fn is_void(&self, ground: &Ground) -> bool {
+        let Ground::Kept(schedule, id) = ground else { return false };
+        let shelf = self.briefing.history.get(&format!("{RESULTS_PREFIX}{schedule}"));
+        shelf.and_then(|it| it.listed.get(&id.window)).is_some_and(|it| it.is_void)
     }
 
     fn kind(

@@ -31,7 +31,6 @@ pub(super) fn newest(state: &State, name: &str) -> Option<(Window, u32)> {
 pub(super) async fn follow(node: &Node, mut lead: Leadership, post: Post<'_>) {
     let (name, Some(terms), mut judged) = (&post.of.name, terms_of(&post.of.schedule), None) else { return };
     let mut inquiry = Inquiry::new(node, post.of, post.all, &terms, Some(lead.clone()));
-    post.tell(|it| inquiry.unread_when_fired.clone_from(&it.unread_when_fired));
     loop {
         let newest = lead.state(|state| newest(state, name));
         let Some((window, _)) = newest.filter(|_| newest != judged) else {
@@ -73,10 +72,7 @@ async fn judge(inquiry: &mut Inquiry<'_>, lead: &Leadership, post: &Post<'_>, wi
         Some(made) => finding.helped_by(live::read(inquiry, made).await?),
         None => inquiry.judge(ground, finding).await?,
     };
-    post.tell(|it| {
-        it.see(finding);
-        it.unread_when_fired.clone_from(&inquiry.unread_when_fired);
-    });
+    post.tell(|it| it.see(finding));
     Ok(())
 }
 

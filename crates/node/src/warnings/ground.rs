@@ -17,6 +17,8 @@ use crate::{Error, Node, Result};
 
 /// From one result to another, in all of a chain. Only lookbacks on lookbacks come near it.
 const LINKS_MAX: usize = 200_000;
+/// A key's usual shortfall is taken from so many.
+pub(super) const WINDOWS_BEFORE: usize = 8;
 
 #[derive(Clone)]
 pub(super) enum Ground {
@@ -38,6 +40,8 @@ pub(super) struct Draft {
     pub grounds: Grounds,
     /// By the name of a record that has a `before`, the results for that.
     pub before: BTreeMap<String, Vec<Ground>>,
+    /// Likewise for its `before_cut`.
+    pub before_cut: BTreeMap<String, Vec<Ground>>,
 }
 
 impl Draft {

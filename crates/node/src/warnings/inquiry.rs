@@ -1,14 +1,13 @@
 //! Reads the results behind a finding, and has `xorcast_warn::judge` decide. The leader and an island differ only in who
 //! drafts the chain.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use xorcast_catalog::{COUNTED_BYTES_MAX, Leadership, RankedSchedule, results_definition, schedule_behind};
 use xorcast_model::engine::OutputFormat;
-use xorcast_model::{SegmentId, Window};
 use xorcast_warn::{Columns, Finding, Judgement, Ledger, Sight, Statements, Tally, Terms, judge};
 
 use super::briefed::{self, PageSegments};
@@ -31,10 +30,6 @@ pub(super) struct Inquiry<'a> {
     lead: Option<Leadership>,
     files: Arc<Mutex<Files>>,
     full_pages: PageSegments,
-    /// See [`xorcast_warn::Chain::unread_when_fired`]. It has only keys that have fired during a cut.
-    pub unread_when_fired: BTreeMap<String, Arc<BTreeSet<SegmentId>>>,
-    /// The last window that was judged, and those of these keys that it has cleared.
-    cleared: Option<(Window, Vec<String>)>,
 }
 
 /// Each result is read once, unless it may change.
@@ -53,8 +48,8 @@ impl<'a> Inquiry<'a> {
         terms: &'a Terms,
         lead: Option<Leadership>,
     ) -> Self {
-        let (files, full_pages, unread_when_fired) = Default::default();
-        Self { node, terms, of, all, lead, files, full_pages, unread_when_fired, cleared: None }
+        let (files, full_pages) = Default::default();
+        Self { node, terms, of, all, lead, files, full_pages }
     }
 
     /// The rows of an alert's result.
@@ -75,7 +70,7 @@ impl<'a> Inquiry<'a> {
 
     async fn judgement(&mut self, top: Ground, finding: Arc<Finding>) -> Result<Judgement> {
         let (statements, terms) = (Arc::new(self.statements()), self.terms.clone());
-        let Draft { mut chain, grounds, before } = match (top, &self.lead) {
+        let Draft { mut chain, grounds, before, before_cut } = match (top, &self.lead) {
             (Ground::Live(made), _) => {
                 briefed::draft(self.node, (self.all, &terms, &statements), &mut self.full_pages, made).await?
             }
@@ -85,19 +80,15 @@ impl<'a> Inquiry<'a> {
             }
             (_, None) => return Err(Error::invalid("an island judges only live results")),
         };
-        let usual = BTreeMap::from_iter(before.values().flatten().map(|it| (it.name(), it.clone())));
+        let usual =
+            BTreeMap::from_iter(before.values().chain(before_cut.values()).flatten().map(|it| (it.name(), it.clone())));
         self.forget_all_but(|name| grounds.get(name).or(usual.get(name)).is_some_and(|it| !it.may_change()));
         self.enter_all(grounds.values()).await?;
         // Without one of these, a key is merely excused less.
         for ground in usual.values() {
             _ = self.enter_all([ground]).await;
         }
-        let window = finding.version.window;
-        if let Some((_, keys)) = self.cleared.take_if(|it| it.0 < window) {
-            keys.iter().for_each(|key| _ = self.unread_when_fired.remove(key));
-        }
-        chain.unread_when_fired.clone_from(&self.unread_when_fired);
-        let (files, own, unread) = (self.files.clone(), finding.clone(), Arc::new(chain.unread.clone()));
+        let files = self.files.clone();
         let decide = move || {
             let Files { ledger, tallies } = &*files.lock();
             let tally = |ground: &Ground| Some(tallies.get(&ground.name())?.0.clone());
@@ -106,16 +97,12 @@ impl<'a> Inquiry<'a> {
                     tallies.get(name).ok_or_else(|| Error::unavailable(format!("{name} is unread")))?;
                 record.flaw = record.flaw.take().or(lacking.as_ref().map(|it| format!("has no column {it:?}")));
                 record.before = before.get(name).map(|it| it.iter().filter_map(tally).collect());
+                record.before_cut = before_cut.get(name).into_iter().flatten().filter_map(tally).collect();
                 record.tally = own.clone();
             }
-            Result::Ok(judge(&terms, &statements, &chain, ledger, &own))
+            Result::Ok(judge(&terms, &statements, &chain, ledger, &finding))
         };
-        let judgement = self.node.cpu.brief(decide).await?;
-        self.unread_when_fired.extend(finding.firing.keys().map(|key| (key.clone(), unread.clone())));
-        self.unread_when_fired.retain(|_, it| !it.is_empty());
-        let cleared = self.unread_when_fired.keys().filter(|&it| judgement.clear.contains(it));
-        self.cleared = Some((window, cleared.cloned().collect()));
-        Ok(judgement)
+        self.node.cpu.brief(decide).await
     }
 
     fn statements(&self) -> Statements {

@@ -8,11 +8,11 @@ use xorcast_model::{Grid, NodeId, SegmentId, Window};
 use xorcast_warn::{Input, Link, LinkKind, Read, Record, Statement, Statements, Terms};
 
 use super::backlog::Backlog;
-use super::ground::{Draft, Ground, Grounds};
+use super::ground::{Draft, Ground, Grounds, WINDOWS_BEFORE};
 use crate::{Error, Result};
 
-/// A key's usual shortfall is taken from so many.
-const WINDOWS_BEFORE: i64 = 8;
+/// A cut that has lasted longer excuses no key. That is ten days of quarter hours.
+const CUT_WINDOWS_MAX: i64 = 1_000;
 
 struct Clerk<'a> {
     state: &'a State,
@@ -24,14 +24,21 @@ struct Clerk<'a> {
     provisional: Vec<(Ground, Option<bool>)>,
     has_late_readings: bool,
     unread: BTreeSet<SegmentId>,
+    /// The newest jobs that lack some of those.
+    cut_jobs: Vec<Job>,
 }
 
 pub(super) fn draft(state: &State, grid: &Grid, terms: &Terms, statements: &Statements, top: Ground) -> Result<Draft> {
-    let (provisional, unread) = (Vec::new(), BTreeSet::new());
-    let mut clerk = Clerk { state, grid, terms, statements, provisional, has_late_readings: false, unread };
+    let (provisional, unread, cut_jobs) = Default::default();
+    let mut clerk = Clerk { state, grid, terms, statements, provisional, has_late_readings: false, unread, cut_jobs };
     let mut draft = Draft::walk(top, statements, |ground, is_newest, behind| clerk.record(ground, is_newest, behind))?;
     let late = clerk.provisional.iter().filter(|it| it.1.unwrap_or(clerk.has_late_readings));
-    draft.before = late.map(|(ground, _)| (ground.name(), results_before(state, ground))).collect();
+    draft.before = late.map(|(ground, _)| (ground.name(), results_before(state, ground, None))).collect();
+    if !clerk.provisional.is_empty() && !clerk.cut_jobs.is_empty() {
+        let began = clerk.cut_jobs.iter().map(|it| clerk.start_of_cut(it)).min().flatten();
+        let before_cut = |(it, _): &(Ground, _)| Some((it.name(), results_before(state, it, Some(began?))));
+        draft.before_cut = clerk.provisional.iter().filter_map(before_cut).collect();
+    }
     draft.chain.unread = clerk.unread;
     Ok(draft)
 }
@@ -41,11 +48,13 @@ pub(super) fn job_of(state: &State, name: &str, window: Window, revision: u32) -
     Some(state.revisions(name, window).find(|it| it.revision == revision)?.into_owned())
 }
 
-fn results_before(state: &State, ground: &Ground) -> Vec<Ground> {
+/// Those of its schedule that ended before `end`, or else before its own window.
+fn results_before(state: &State, ground: &Ground, end: Option<Window>) -> Vec<Ground> {
     let Ground::Committed(name, own, _) = ground else { return Vec::new() };
-    let window_s = state.schedule(name).map_or(0, |it| i64::from(it.schedule.window_s));
+    let window_s = state.schedule(name).map_or(1, |it| it.schedule.window_s);
+    let end = end.map_or(*own, |it| Window::containing(it.start_unix_s, window_s));
     let result = |window| Some(Ground::Committed(name.clone(), window, state.result(name, window)?.revision));
-    (1..=WINDOWS_BEFORE).filter_map(|back| result(window_after(*own, -back * window_s))).collect()
+    (1..=WINDOWS_BEFORE as i64).filter_map(|back| result(window_after(end, -back * i64::from(window_s)))).collect()
 }
 
 impl Clerk<'_> {
@@ -152,8 +161,25 @@ impl Clerk<'_> {
             || gaps.leaves_out_files()
             || !gaps.sourceless.is_empty();
         let unread = lacking.iter().filter_map(|&it| self.grid.segment_of(it)).filter(|it| !read.contains(it));
-        self.unread.extend(unread.chain(gaps.left_out.iter().copied()));
+        let unread = BTreeSet::from_iter(unread.chain(gaps.left_out.iter().copied()));
+        self.cut_jobs.extend((!unread.is_empty()).then(|| job.clone()));
+        self.unread.extend(unread);
         is_late
+    }
+
+    /// The end of the last result of a job's schedule that had, of each unread segment, something which this job lacks.
+    fn start_of_cut(&self, job: &Job) -> Option<Window> {
+        let ((name, own), now) = (job.slot()?, &job.pin.gaps);
+        let window_s = i64::from(self.state.schedule(name)?.schedule.window_s);
+        let lacks_segment = |then: &Job, segment: SegmentId| {
+            let is_there = |it: &&NodeId| self.grid.segment_of(**it) == Some(segment);
+            let mut boxes = now.missing_boxes.iter().filter(is_there).peekable();
+            then.pin.gaps.left_out.contains(&segment)
+                || (boxes.peek().is_some() && boxes.all(|it| then.pin.gaps.missing_boxes.contains(it)))
+        };
+        let has_all = |then: &Job| self.unread.iter().all(|&it| !lacks_segment(then, it));
+        let mut ends = (0..CUT_WINDOWS_MAX).map(|back| window_after(own, -back * window_s));
+        ends.find(|&end| self.state.result(name, window_after(end, -window_s)).is_some_and(|it| has_all(&it)))
     }
 }
 

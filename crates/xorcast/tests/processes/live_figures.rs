@@ -59,3 +59,48 @@ async fn a_schedule_without_live_results_is_not_found_there() {
     let (status, reason) = call(&site, "read", "get", "/v1/live?schedule=wide", &Value::Null).await;
     assert!(status == 404 && reason.contains("several windows"), "{status}: {reason}");
 }
+
+#[test]
+fn a_live_forecast_reads_as_far_ahead_as_its_job_does() {
+    let (site, window) = (Site::new(), Window::containing(Utc::now().timestamp() - 900, 900));
+    let time = |days: i64| DateTime::from_timestamp(window.start_unix_s + days * 86_400, 0).unwrap().format("%FT%TZ");
+    site.ok("cluster up --cluster c --segments 1 --nodes-per-segment 3 --threads 1");
+    for (table, rows) in [("r", format!("{},1\n", time(0))), ("weather", format!("{},5\n{},-20\n", time(1), time(9)))] {
+        site.write("t.sql", &format!("CREATE TABLE {table} (ts TIMESTAMP, value INTEGER)"));
+        site.write("a.csv", &format!("ts,value\n{rows}"));
+        site.ok("table create --cluster c --schema t.sql");
+        site.ok(&format!("table retention --cluster c --table {table} --seconds 1000000"));
+        site.ok(&format!("load --cluster c --table {table} a.csv"));
+    }
+    site.write("s.sql", "SELECT sum(value) AS kw FROM r");
+    site.ok(&format!("schedule set --cluster c --name s --sql s.sql --from {window}"));
+    site.write("f.sql", "SELECT min(kw * value) AS coldest FROM results.s, weather");
+    site.ok(&format!(
+        "schedule set --cluster c --name f --sql f.sql --from {window} --lookback 0 --lookahead 864000 --forecasts"
+    ));
+    eventually("the live forecast has the cold day", || {
+        let mut ask = site.command(&format!("schedule live --cluster c --name f --window {window} --output out.csv"));
+        ask.output().unwrap().status.success() && site.read("out.csv") == "coldest\n-20\n"
+    });
+}
+
+/// The shipped forecast reads that much for about 600 feeders.
+#[test]
+fn known_issue_a_chain_whose_history_has_over_64_mib_has_no_live_result() {
+    let (site, last) = (Site::new(), Window::containing(Utc::now().timestamp() - 900, 900));
+    let starts = Vec::from_iter((0..70).map(|back| last.start_unix_s - 900 * back));
+    let rows = starts.iter().map(|&it| DateTime::from_timestamp(it, 0).unwrap().format("%FT%TZ,1\n").to_string());
+    site.write("a.csv", &format!("ts,kw\n{}", String::from_iter(rows)));
+    site.write("r.sql", "CREATE TABLE r (ts TIMESTAMP, kw INTEGER)");
+    site.write("s.sql", "SELECT repeat('x', 1000000 * sum(kw)) AS load FROM r");
+    site.write("f.sql", "SELECT max(length(load)) AS peak FROM results.s");
+    site.ok("cluster up --cluster c --segments 1 --nodes-per-segment 3 --threads 1");
+    site.ok("table create --cluster c --schema r.sql");
+    site.ok("load --cluster c --table r a.csv");
+    site.ok(&format!("schedule set --cluster c --name s --sql s.sql --from {}", Window { start_unix_s: starts[69] }));
+    site.ok("schedule set --cluster c --name f --sql f.sql --lookback 86400");
+    eventually("its history is too much", || {
+        let output = site.command("schedule live --cluster c --name f --output out.csv").output().unwrap();
+        String::from_utf8_lossy(&output.stderr).contains("over 64 MiB")
+    });
+}
