@@ -560,18 +560,24 @@ fn known_issue_a_switched_meter_that_is_silent_for_the_whole_lookback_is_forgott
     assert_eq!(chain("own,F1,1,60\nswitched,F2,1,99\n", &["10:15:00,own,F1,0,40"], &[]), "False");
 }
 
+/// A meter draws 90 kW and may draw 300, so one minute could make its mean 104. Its last quarter has these minutes.
+fn with_minutes(is_heard: fn(&u32) -> bool) -> String {
+    let rows = |is_heard: fn(&u32) -> bool| {
+        Vec::from_iter((0..15).filter(is_heard).map(|minute| format!("10:{}:00,M,F1,0,90", 15 + minute)))
+    };
+    let [usual, last] = [rows(|_| true), rows(is_heard)];
+    let [usual, last] = [&usual, &last].map(|it| Vec::from_iter(it.iter().map(String::as_str)));
+    chain("M,F1,15,300\n", &usual, &[&last])
+}
+
 #[test]
 fn a_meter_may_have_drawn_its_peak_while_its_readings_are_late() {
-    let with_minutes = |is_heard: fn(&u32) -> bool| {
-        let rows = |is_heard: fn(&u32) -> bool| {
-            Vec::from_iter((0..15).filter(is_heard).map(|minute| format!("10:{}:00,M,F1,0,90", 15 + minute)))
-        };
-        let [usual, last] = [rows(|_| true), rows(is_heard)];
-        let [usual, last] = [&usual, &last].map(|it| Vec::from_iter(it.iter().map(String::as_str)));
-        chain("M,F1,15,300\n", &usual, &[&last])
-    };
-    // One minute at 300 kW would make the mean 104.
     assert_eq!([with_minutes(|&it| it < 14), with_minutes(|&it| it > 0)], ["", ""]);
     assert_eq!(with_minutes(|it| !(5..10).contains(it)), "");
-    assert_eq!([with_minutes(|_| true), with_minutes(|&it| it != 7)], ["False", "False"]);
+    assert_eq!(with_minutes(|_| true), "False");
+}
+
+#[test]
+fn known_issue_a_short_hole_in_the_middle_of_a_quarter_gets_no_allowance() {
+    assert_eq!(with_minutes(|&it| it != 7), "False");
 }
