@@ -71,7 +71,7 @@ struct Lane<'a> {
 #[derive(Default)]
 struct Progress {
     pace: Pace,
-    /// By the window before.
+    /// Its keys have their homes, or the window before could give them none.
     is_dealt: bool,
     /// The last that took in all there was, if no figures were made of it.
     unpublished: Option<Taken>,
@@ -163,11 +163,14 @@ async fn tend_open_windows(&Lane { scheduler, basis, shift, worker, ref places, 
             let mut rounds = Rounds { covered: None, input: None };
             if window >= schedule.from && (is_watched || basis.has_unasked_rounds(scheduler, place)) {
                 let before = paces.get(&basis.series(name, sample::window_before(&turn, window)));
-                let has_sample = place == 0 && before.is_some_and(|it| it.pace.has_had_rounds());
-                let progress = paces.entry(basis.series(name, window)).or_default();
-                if has_sample && !progress.is_dealt && sample::is_due(&turn, window).await {
-                    progress.is_dealt = true;
-                    sample::deal_keys(&turn, window).await;
+                // A new island would have to gather the window before while its readers wait.
+                let may_sample = matches!(basis, Basis::Log(_)) || before.is_some_and(|it| it.pace.has_had_rounds());
+                let series = basis.series(name, window);
+                let inherited = || Progress { is_dealt: worker.has_charter(series), ..Progress::default() };
+                let progress = paces.entry(series).or_insert_with(inherited);
+                progress.is_dealt |= progress.pace.has_had_rounds();
+                if place == 0 && may_sample && !progress.is_dealt && sample::is_due(&turn, window).await {
+                    progress.is_dealt = sample::deal_keys(&turn, window).await;
                 }
                 rounds = advance(&turn, shift, window, progress, is_watched).await;
             }
@@ -228,7 +231,7 @@ async fn round_if_due(
         if let Some(series) = &mut spec.series {
             (series.is_hurried, series.always_overhears) = (is_hurried, series.always_overhears || is_air_short);
             series.reads_a_range = stock.is_some();
-            series.closes_in = (outlook.close_unix_ms - turn.unix_ms()).try_into().ok().map(Duration::from_millis);
+            series.closes_in = turn.until_close(window);
             series.lasts = Duration::from_millis(
                 (outlook.close_unix_ms - now_unix_ms + RECENT_WINDOWS as i64 * outlook.window_ms).unsigned_abs(),
             );

@@ -19,16 +19,17 @@ pub(crate) async fn is_due(turn: &Turn<'_>, window: Window) -> bool {
     let schedule = &turn.ranked().schedule;
     let has_waited =
         turn.unix_ms() - window.start_unix_s * 1000 >= i64::from(schedule.window_s) * 1000 / PARTS_PER_WINDOW;
-    !turn.must_yield(window) && (has_waited || turn.basis.last_change(schedule, window).await.1 > 0)
+    let has_files = async |window| turn.basis.last_change(schedule, window).await.1 > 0;
+    !turn.must_yield(window) && (has_waited || has_files(window).await) && has_files(window_before(turn, window)).await
 }
 
 pub(crate) fn window_before(turn: &Turn<'_>, window: Window) -> Window {
     window_after(window, -i64::from(turn.ranked().schedule.window_s))
 }
 
-/// If it fails, the first round counts its own files.
-pub(crate) async fn deal_keys(turn: &Turn<'_>, window: Window) {
-    let Some(mut input) = turn.input(window_before(turn, window), false).await else { return };
+/// False if it was broken off, and should begin again. If it fails, the first round counts its own files.
+pub(crate) async fn deal_keys(turn: &Turn<'_>, window: Window) -> bool {
+    let Some(mut input) = turn.input(window_before(turn, window), false).await else { return true };
     let readings = &input.gathered.files;
     for (_, files) in input.gathered.input.files.iter_mut().filter(|it| readings.contains_key(it.0)) {
         let mut left = files.iter().counts_by(|file| file.node);
@@ -39,10 +40,12 @@ pub(crate) async fn deal_keys(turn: &Turn<'_>, window: Window) {
     let lasts = Duration::from_secs(turn.ranked().schedule.window_s.into());
     let round = |mut spec: JobSpec| {
         if let Some(series) = &mut spec.series {
-            (series.is_sample, series.lasts) = (true, lasts);
+            (series.is_sample, series.lasts, series.closes_in) = (true, lasts, turn.until_close(window));
         }
         turn.worker.round(spec)
     };
-    let is_done = turn.work(key, window, &input, round).await.is_some_and(|it| it.is_ok());
+    let Some(outcome) = turn.work(key, window, &input, round).await else { return false };
+    let is_done = outcome.is_ok();
     tracing::info!(schedule = turn.ranked().name, %window, is_done, "keys are dealt by the last window");
+    true
 }

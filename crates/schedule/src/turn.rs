@@ -1,5 +1,7 @@
 //! One schedule's turn in the coordinator's loop, in which it may run a round, and jobs for live results.
 
+use std::time::Duration;
+
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::RankedSchedule;
@@ -36,6 +38,14 @@ impl Turn<'_> {
 
     pub fn unix_ms(&self) -> i64 {
         self.began.1 + self.began.0.elapsed().as_millis() as i64
+    }
+
+    /// `None` once it has closed.
+    pub fn until_close(&self, window: Window) -> Option<Duration> {
+        (window.close_unix_ms(self.ranked().schedule.window_s) - self.unix_ms())
+            .try_into()
+            .ok()
+            .map(Duration::from_millis)
     }
 
     pub fn must_yield(&self, window: Window) -> bool {

@@ -184,6 +184,11 @@ impl Worker {
         kept_bytes_max(self.0.env.resources.scratch.budget().limit_bytes()) as u64
     }
 
+    /// Whether this box knows that the series' keys have been dealt, by whichever coordinator.
+    pub fn has_charter(&self, series: Digest) -> bool {
+        !self.0.standings.of_series(series).is_empty()
+    }
+
     /// `None` unless the series borrows. It then has a round's work whenever this changes.
     pub fn lender_generation(&self, series: Digest) -> Option<u32> {
         self.0.led.lender_generation(series)
