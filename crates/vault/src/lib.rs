@@ -129,6 +129,10 @@ pub enum Purpose {
     Output,
     /// The same, for an output that the leader makes. Segments take turns with these, or its own would fill up.
     Result,
+    /// An `Output` whose far copies go to this segment, if its boxes keep pace.
+    Part {
+        partner: SegmentId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use futures::future::OptionFuture;
 use itertools::Itertools;
 use xorcast_coding::Layout;
 use xorcast_model::engine::TableInfo;
-use xorcast_model::{Cell, Design, Digest, NodeId, Object, ObjectId, Placement, Window};
+use xorcast_model::{Cell, Design, Digest, NodeId, Object, ObjectId, Placement, SegmentId, Window};
 use xorcast_net::{Class, Lateness};
 
 use crate::keeper::Refusal;
@@ -31,6 +31,8 @@ pub struct Content {
     pub is_urgent: bool,
     /// See [`Purpose::Result`].
     pub takes_turns: bool,
+    /// See [`Purpose::Part`].
+    pub partner: Option<SegmentId>,
     pub protection: Protection,
     /// At least [`Vault::boxes_needed`].
     pub boxes_needed: usize,
@@ -151,7 +153,7 @@ impl Vault {
         let (job, protection, class) = match purpose {
             Purpose::Input { .. } => (None, Protection::Shards, Class::Ingest),
             Purpose::Intermediate { job } => (Some(job), Protection::Shards, Class::Output),
-            Purpose::Output | Purpose::Result => (None, Protection::Copies, Class::Output),
+            Purpose::Output | Purpose::Result | Purpose::Part { .. } => (None, Protection::Copies, Class::Output),
         };
         let me = self.0.link.id();
         let segment = self.0.link.grid().segment_of(me).filter(|_| protection == Protection::Shards);
@@ -177,6 +179,7 @@ impl Vault {
             copies,
             is_urgent,
             takes_turns: purpose == Purpose::Result,
+            partner: if let Purpose::Part { partner } = purpose { Some(partner) } else { None },
             protection,
             boxes_needed,
             k_max: far.map_or(K_MAX, |far| self.far_k_max(far)),
@@ -311,8 +314,10 @@ impl Vault {
         if content.takes_turns && outputs::far_copies(copies) > 1 {
             self.0.dealt.lock().sort(&grid, &mut candidates);
             candidates.sort_by_cached_key(doubts);
-        } else if !content.takes_turns && content.class == Class::Output && bytes <= outputs::SMALL_BYTES_MAX {
-            let turn = outputs::turn_as_partner(&grid, link.id());
+        } else if content.partner.is_some()
+            || !content.takes_turns && content.class == Class::Output && bytes <= outputs::SMALL_BYTES_MAX
+        {
+            let turn = outputs::turn_as_partner(&grid, link.id(), content.partner);
             candidates.sort_by_cached_key(|it| (doubts(it), !is_near(*it), turn(*it)));
         }
         let mut targets = (candidates.len() >= copies).then(|| outputs::choose(&grid, &candidates, copies, bytes))?;

@@ -160,6 +160,7 @@ impl Vault {
             copies: if has_full_pack { Copies::OnFlash } else { Copies::Unwanted },
             is_urgent: false,
             takes_turns: false,
+            partner: None,
             protection,
             boxes_needed,
             k_max: K_MAX,

@@ -51,6 +51,7 @@ impl Vault {
             copies: Copies::OnFlash,
             is_urgent: false,
             takes_turns: false,
+            partner: None,
             protection: Protection::Shards,
             boxes_needed: self.boxes_needed(Protection::Copies).max((lost + 1).min(members.len())),
             k_max,

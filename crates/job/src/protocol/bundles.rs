@@ -6,9 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xorcast_model::engine::{Slots, Token, TokenRange};
-use xorcast_model::{Digest, NodeId};
+use xorcast_model::{Digest, NodeId, OutputPart, SegmentId};
 
-use super::{CharterId, Input, StageRef, StoredParts, WeighedChunk};
+use super::{CharterId, Input, StageRef, WeighedChunk};
 
 /// The chunks of each slot that has any.
 pub type SlotResults = BTreeMap<u8, Vec<WeighedChunk>>;
@@ -36,7 +36,7 @@ pub struct BundleSummary {
     pub id: BundleId,
     pub bytes: u64,
     pub conflicting_rows: u64,
-    /// A few of its chunks, if a job has asked.
+    /// A few of its chunks.
     pub sample: Vec<Bytes>,
 }
 
@@ -65,25 +65,56 @@ pub struct ShareLabel {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FetchBundle(pub BundleId);
 
-/// Spares a box asking the coordinator for a stage's spec.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Introduce {
-    pub coordinator: NodeId,
-    pub spec: Bytes,
+    pub stage: StageRef,
+    /// The first time, to spare the box asking for it.
+    pub spec: Option<Bytes>,
 }
 
-/// Asks a box to write and store the part of the output that these tokens make.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BundleSource {
+    pub id: BundleId,
+    /// It fetches the bundle once, and serves all writers in the place of a segment that lags.
+    pub relay: Option<NodeId>,
+    /// The surest first.
+    pub holders: Vec<NodeId>,
+}
+
+impl BundleSource {
+    pub fn asked_of(&self, node: NodeId) -> AskedBundle {
+        AskedBundle { id: self.id, from: if self.relay == Some(node) { self.holders.clone() } else { Vec::new() } }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskedBundle {
+    pub id: BundleId,
+    /// The boxes to fetch it from, unless this one should have it.
+    pub from: Vec<NodeId>,
+}
+
+/// Asks a box to take in the rows that these tokens have in some bundles. It keeps them for as long as the stage.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct WritePart {
     pub introduction: Introduce,
     pub range: TokenRange,
-    /// Each with some boxes that have it, the surest first.
-    pub bundles: Vec<(BundleId, Vec<NodeId>)>,
+    pub bundles: Vec<BundleSource>,
+    /// Then it makes a part of the output from those bundles alone.
+    pub store: Option<Storing>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+pub struct Storing {
+    /// The part begins with this.
+    pub header: Bytes,
+    /// The best place for its far copies.
+    pub partner: Option<SegmentId>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Written {
-    pub stored: StoredParts,
+    pub parts: Vec<OutputPart>,
     /// From the request until the first put began.
     pub before_puts: Duration,
 }
@@ -92,13 +123,13 @@ pub struct Written {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct MapBundle {
     pub introduction: Introduce,
-    pub bundle: BundleId,
+    pub bundle: AskedBundle,
 }
 
 /// Asks for the stream of a bundle's rows in a stage that writes the output.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PullBundle {
     pub stage: StageRef,
-    pub bundle: BundleId,
+    pub bundle: AskedBundle,
     pub range: TokenRange,
 }

@@ -46,6 +46,7 @@ pub struct StageState {
     pub imports: Imports,
     /// In a stage that writes the output from them.
     pub mapped_bundles: Mutex<BTreeMap<BundleId, MappedBundle>>,
+    pub pulled_bundles: Mutex<BTreeMap<(BundleId, TokenRange), PulledBundle>>,
     pub caches: Arc<Caches>,
     sides: Sides,
     lease: Mutex<(NodeId, Instant)>,
@@ -60,6 +61,7 @@ pub struct StageState {
 }
 
 type MappedBundle = Arc<OnceCell<Vec<Arc<dyn Mapped>>>>;
+type PulledBundle = Arc<OnceCell<Blob>>;
 type Sides = Arc<OnceLock<Vec<Side<Blob>>>>;
 type CellState = (OnceLock<Batches>, OnceCell<CellInput>);
 
@@ -154,6 +156,7 @@ impl StageState {
             endings: Mutex::default(),
             imports: Imports::default(),
             mapped_bundles: Mutex::default(),
+            pulled_bundles: Mutex::default(),
             caches,
             lease: Mutex::new((named.coordinator, Instant::now())),
             planner: None,

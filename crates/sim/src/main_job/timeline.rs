@@ -63,6 +63,12 @@ impl Timeline {
         self.steps.get(&Step::Listed)?.keys().next_back().copied()
     }
 
+    /// Of all rows that were reduced after the close.
+    pub fn share_reduced_before_the_pin(&self) -> Option<f64> {
+        let (pinned_at, reduced) = (self.steps.get(&Step::Pinned)?.keys().next()?, self.steps.get(&Step::Reduced)?);
+        Some(reduced.range(..pinned_at).map(|it| it.1).sum::<u64>() as f64 / reduced.values().sum::<u64>() as f64)
+    }
+
     pub fn add(&mut self, other: &Self) {
         for (&step, amounts) in &other.steps {
             amounts

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -46,11 +47,14 @@ pub struct LedStage {
     pub told: Mutex<BTreeMap<SegmentId, Vec<Contents>>>,
     /// After the last round.
     pub share_bytes: Mutex<Vec<u64>>,
+    /// Of each crew's results, as a round has left them.
+    pub samples: Mutex<BTreeMap<u16, Vec<Bytes>>>,
 }
 
 impl LedStage {
     pub fn new(standing: Arc<Standing>, is_new: bool) -> Arc<Self> {
-        Arc::new(Self { standing, is_new: is_new.into(), told: Mutex::default(), share_bytes: Mutex::default() })
+        let (told, share_bytes, samples) = Default::default();
+        Arc::new(Self { standing, is_new: is_new.into(), told, share_bytes, samples })
     }
 
     pub fn sizes(&self) -> bets::Shares {

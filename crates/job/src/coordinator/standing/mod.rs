@@ -9,11 +9,14 @@ mod founding;
 mod judging;
 mod led;
 mod orders;
+mod reports;
 mod sources;
 mod spreading;
+mod writers;
 
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use xorcast_model::engine::{Plan, Reuse, STAGE_SEMANTICS, Source, StageInfo, Step, TokenRange};
 use xorcast_model::{Digest, wire};
 
@@ -21,8 +24,10 @@ pub(super) use self::borrow::Loan;
 pub use self::led::Led;
 use self::led::LedStage;
 use self::orders::{Call, Reaped};
+use self::reports::Reports;
 use self::sources::Sources;
 use self::spreading::Located;
+use self::writers::Writers;
 use super::Run;
 use super::buckets::is_exact_cover;
 use super::ledger::Kept;
@@ -95,39 +100,44 @@ impl Run<'_> {
         self.timeline.add_rounds(notes.rounds, notes.load);
         let crews = led.standing.charter.crews.len();
         let may_print = notes.result_bytes.is_none() && stage.info.bets.prints != 0;
-        let stay = self
-            .writer_for(stage.plan, stage.info, notes.result_bytes.unwrap_or(u64::MAX >> 16), crews)
-            .await
-            .is_some();
-        let began = self.timeline.began;
+        let writer = self.writer_for(stage.plan, stage.info, notes.result_bytes.unwrap_or(u64::MAX >> 16), crews).await;
+        let (began, reports, stay) = (self.timeline.began, Reports::default(), writer.is_some());
         let call = || Call {
             reduce: if notes.are_results_large || may_print { Reduce::Whole } else { Reduce::Changed },
             returned_bytes_max: if stay { 0 } else { u64::MAX },
+            reports: reports.clone(),
             ..Call::of(&stage.series, began)
         };
-        let mut reaped = self.order(&led, &sources, call()).await?;
+        let mut writers = writer.map(|it| Writers::new(self, (stage.plan.clone(), it), led.clone(), reports.clone()));
+        let mut reaped = tokio::select! { biased;
+            reaped = self.order(&led, &sources, call()) => reaped?,
+            Some(never) = OptionFuture::from(writers.as_mut().map(Writers::gather)) => match never {},
+        };
         if reaped.has_failed
             && sources.have_gone_dark(&self.env.link)
             && let Some(sources) = self.sources(stage.inputs).await
         {
             reaped = self.order(&led, &sources, call()).await?;
         }
-        self.use_results(&led, stage.plan, stage.info, (stage.sides, stage.inputs), reaped).await
+        let bytes = reaped.bundles.iter().map(|it| it.summary.bytes).sum();
+        let writers = match writers {
+            _ if !reaped.outputs.is_empty() => None,
+            Some(writers) if writers.count() > 0 => Some(writers),
+            _ => (self.writer_for(stage.plan, stage.info, bytes, reaped.bundles.len()).await)
+                .map(|it| Writers::new(self, (stage.plan.clone(), it), led.clone(), reports)),
+        };
+        self.use_results(&led, stage, writers, reaped).await
     }
 
     /// The whole output if it can be written from where the results are. Otherwise the results themselves.
     async fn use_results(
         &mut self,
         led: &LedStage,
-        plan: &Arc<dyn Plan>,
-        info: &StageInfo,
-        (sides, inputs): (&[Side], &Manifest),
+        &Candidate { info, sides, inputs, .. }: &Candidate<'_>,
+        writers: Option<Writers>,
         Reaped { mut bundles, mut outputs, .. }: Reaped,
     ) -> Outcome<Vec<(Vec<TokenRange>, Kept)>> {
-        let bytes = bundles.iter().map(|it| it.summary.bytes).sum();
-        if outputs.is_empty()
-            && let Some(writer) = self.writer_for(plan, info, bytes, bundles.len()).await
-        {
+        if let Some(writers) = writers {
             let covered = Vec::from_iter(bundles.iter().flat_map(|it| &it.ranges).copied());
             if !is_exact_cover(covered.clone()) {
                 let rest = self.run_rest(info, sides, inputs, &covered).await?;
@@ -144,7 +154,7 @@ impl Run<'_> {
                 }
             }
             if outputs.is_empty()
-                && let Some(written) = self.write(plan.clone(), writer, &bundles).await?
+                && let Some(written) = self.write(writers, &bundles).await?
             {
                 return Ok(vec![(vec![TokenRange::ALL], Kept::Output(written))]);
             }
@@ -175,8 +185,7 @@ impl Run<'_> {
         let conflicts = WeighedChunk { conflicting_rows, ..chunk(Default::default()) };
         let results = SlotResults::from([(0, chunks.into_iter().map(chunk).chain([conflicts]).collect())]);
         let summary = self.worker.keep_results(led.standing.id, self.job.key, &Bundle::from([(0, results)]));
-        let here = self.env.link.id();
-        Ok(Some(Located { summary, delegate: here, members: vec![here], content: None, ranges: ranges.to_vec() }))
+        Ok(Some(Located { summary, delegate: self.env.link.id(), content: None, ranges: ranges.to_vec() }))
     }
 
     /// Brings the stage's shares up to the input so far. Gives their results if it has them all, and the next stage can stand too.
@@ -188,6 +197,7 @@ impl Run<'_> {
         }
         let reduce = if led.standing.notes.lock().are_results_large { Reduce::Nothing } else { Reduce::Changed };
         let call = Call { reduce, returned_bytes_max: 0, ..Call::of(&stage.series, self.timeline.began) };
+        let reports = call.reports.clone();
         let Reaped { bundles, load, result_bytes, share_bytes, are_too_large, has_failed, .. } =
             self.order(&led, &sources, call).await?;
         let Charter { standing, maps_once, crews, .. } = &led.standing.charter;
@@ -196,6 +206,8 @@ impl Run<'_> {
         let is_too_much = result_bytes > RESULT_BYTES_MAX
             && self.writer_for(stage.plan, stage.info, result_bytes, crews.len()).await.is_none();
         *led.share_bytes.lock() = share_bytes;
+        let samples = reports.so_far().into_iter().map(|(crew, it)| (crew, it.summary.sample));
+        led.samples.lock().extend(samples.filter(|it| !it.1.is_empty()));
         {
             let notes = &mut *led.standing.notes.lock();
             (notes.rounds, notes.load, notes.result_bytes) = (notes.rounds + 1, notes.load + load, Some(result_bytes));

@@ -11,6 +11,7 @@ use xorcast_model::engine::TokenRange;
 use xorcast_model::{NodeId, SegmentId, wire};
 
 use super::led::LedStage;
+use super::reports::Reports;
 use super::sources::{Sources, names_of};
 use super::spreading::Located;
 use crate::Series;
@@ -38,6 +39,7 @@ pub struct Call {
     pub borrower: Option<Borrower>,
     /// The input is the one that the segments were last told of, whatever has come since.
     pub is_as_told: bool,
+    pub reports: Reports,
 }
 
 impl Call {
@@ -52,6 +54,7 @@ impl Call {
             closes_at: closes_in.map(|it| began + it),
             borrower: None,
             is_as_told: false,
+            reports: Reports::default(),
         }
     }
 }
@@ -179,9 +182,7 @@ impl Run<'_> {
             }
             reaped.share_bytes.extend(bytes);
             reaped.result_bytes += bundle.as_ref().map_or(0, |it| it.bytes);
-            let grid = self.env.link.grid();
-            let members = grid.segment_of(delegate).into_iter().flat_map(|it| grid.nodes_on(it)).collect();
-            let located = |summary| Located { summary, delegate, members, content, ranges: ranges.clone() };
+            let located = |summary| Located { summary, delegate, content, ranges: ranges.clone() };
             reaped.bundles.extend(bundle.filter(|_| !ranges.is_empty()).map(located));
         }
         // Those that lag have their part too.
@@ -277,6 +278,7 @@ impl Run<'_> {
                     if let Some(entries) = sources.0.get(&segment).filter(|_| has_listing && !call.is_as_told) {
                         led.told.lock().insert(segment, names_of(entries));
                     }
+                    call.reports.note(crew, node, &answer.crew);
                     done.send_modify(|done| _ = done[work].get_or_insert((node, answer)));
                     return Ok(());
                 }

@@ -2,10 +2,12 @@
 //! they are of. So an old bundle is as right as a new one, and only leaves more to do. A lost one is reduced again.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use itertools::Itertools;
 use parking_lot::Mutex;
+use tokio::time::sleep;
 use xorcast_model::engine::Slots;
 use xorcast_model::{Digest, NodeId, SegmentId, wire};
 use xorcast_net::{Class, Link};
@@ -22,6 +24,9 @@ const ROUND_BUNDLE_BYTES_MAX: usize = 4 << 20;
 /// Of all that a box keeps, apart from the newest.
 const KEPT_BYTES_MAX: usize = 12 << 20;
 const SAMPLE_BYTES_WANTED: usize = 600;
+/// A round's sample only spares the job some time, so it has no larger chunk.
+const ROUND_SAMPLE_BYTES_MAX: usize = 2 << 10;
+const FETCH_PATIENCE: Duration = Duration::from_millis(200);
 /// For each plan and crew. A job that takes a segment back in finds its results in an older one.
 const VERSIONS_MAX: usize = 3;
 
@@ -103,13 +108,14 @@ impl Bundles {
     }
 }
 
-/// Asks the first of the holders, and others if it cannot.
-pub async fn fetch(link: &Link, id: BundleId, holders: Vec<NodeId>) -> Option<Bytes> {
+/// Asks the first of the holders, and others if it cannot. For a small bundle, also if it straggles.
+pub async fn fetch(link: &Link, id: BundleId, holders: Vec<NodeId>, is_small: bool) -> Option<Bytes> {
     let ask = async |Attempt { node, .. }| {
         let content = call(link, node, Class::Output, &FetchBundle(id)).await?;
         if BundleId::of(&content) == id { Ok(content) } else { Err(Failure::of_box("a bundle fails its digest")) }
     };
-    let finish = Race::in_turn(link, vec![holders.into()], false).run(|attempt, _| ask(attempt)).await;
+    let race = Race::in_turn(link, vec![holders.into()], is_small);
+    let finish = race.run_pinging_after(|| sleep(FETCH_PATIENCE), |attempt, _| ask(attempt)).await;
     Some(finish.ok()?.done.pop()??.1)
 }
 
@@ -171,7 +177,7 @@ pub async fn bundle(
             labels.iter_mut().for_each(|label| label.stale = Slots::MAX);
         }
         let content = base.filter(|_| !is_new).map_or_else(|| wire::encode_compressed(&bundle), |it| it.content);
-        answer.bundle = Some(summarize(&bundle, &content, !is_round));
+        answer.bundle = Some(summarize(&bundle, &content, if is_round { ROUND_SAMPLE_BYTES_MAX } else { usize::MAX }));
         answer.content = Some(content);
         Outcome::Ok((answer, labels))
     };
@@ -186,13 +192,15 @@ pub async fn bundle(
     Ok(answer)
 }
 
-pub fn summarize(bundle: &Bundle, content: &Bytes, is_sampled: bool) -> BundleSummary {
+pub fn summarize(bundle: &Bundle, content: &Bytes, sampled_bytes_max: usize) -> BundleSummary {
     let chunks = bundle.values().flat_map(BTreeMap::values).flatten();
     BundleSummary {
         id: BundleId::of(content),
         bytes: bundle.values().map(bytes_of_slots).sum::<usize>() as u64,
         conflicting_rows: chunks.clone().map(|chunk| chunk.conflicting_rows).sum(),
-        sample: sample(chunks.filter(|_| is_sampled).map(|chunk| chunk.content.clone()).collect()),
+        sample: sample(
+            chunks.filter(|it| it.content.len() <= sampled_bytes_max).map(|chunk| chunk.content.clone()).collect(),
+        ),
     }
 }
 
@@ -216,7 +224,7 @@ impl Shared {
     /// Keeps results that no crew has made, so that writers can pull them.
     pub fn keep_results(&self, charter: CharterId, job: Digest, bundle: &Bundle) -> BundleSummary {
         let (content, (input, shares)) = (wire::encode_compressed(bundle), Default::default());
-        let summary = summarize(bundle, &content, true);
+        let summary = summarize(bundle, &content, usize::MAX);
         self.caches.bundles.keep(KeepBundle { charter, plan: job, crew: u16::MAX, input, shares, content });
         summary
     }
