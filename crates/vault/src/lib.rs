@@ -129,9 +129,9 @@ pub enum Purpose {
     Output,
     /// The same, for an output that the leader makes. Segments take turns with these, or its own would fill up.
     Result,
-    /// An `Output` whose far copies go to this segment, if its boxes keep pace.
+    /// An `Output` whose far copies go through this box to its segment, if it keeps pace.
     Part {
-        partner: SegmentId,
+        partner: NodeId,
     },
 }
 

@@ -91,12 +91,11 @@ impl Dealt {
 /// Orders the segments for the far copies of this box's small outputs. A result's writers store theirs all at once, so no two
 /// segments have the same first choice. It is far away in the grid's list, as neighbours there may share a storm, unless
 /// another has been `chosen`.
-pub fn turn_as_partner(grid: &Grid, writer: NodeId, chosen: Option<SegmentId>) -> impl Fn(NodeId) -> usize {
+pub fn turn_as_partner(grid: &Grid, writer: NodeId, chosen: Option<NodeId>) -> impl Fn(NodeId) -> usize {
     let segments = grid.segments();
     let count = segments.len();
-    let chosen = chosen.and_then(|it| segments.binary_search(&it).ok());
     let place = move |node| grid.segment_of(node).and_then(|it| segments.binary_search(&it).ok()).unwrap_or(0);
-    let first = chosen.unwrap_or((place(writer) + count / 2 + 1) % count);
+    let first = chosen.map_or((place(writer) + count / 2 + 1) % count, &place);
     move |node| (place(node) + count - first) % count
 }
 

@@ -8,7 +8,7 @@ use futures::future::OptionFuture;
 use itertools::Itertools;
 use xorcast_coding::Layout;
 use xorcast_model::engine::TableInfo;
-use xorcast_model::{Cell, Design, Digest, NodeId, Object, ObjectId, Placement, SegmentId, Window};
+use xorcast_model::{Cell, Design, Digest, NodeId, Object, ObjectId, Placement, Window};
 use xorcast_net::{Class, Lateness};
 
 use crate::keeper::Refusal;
@@ -32,7 +32,7 @@ pub struct Content {
     /// See [`Purpose::Result`].
     pub takes_turns: bool,
     /// See [`Purpose::Part`].
-    pub partner: Option<SegmentId>,
+    pub partner: Option<NodeId>,
     pub protection: Protection,
     /// At least [`Vault::boxes_needed`].
     pub boxes_needed: usize,
@@ -318,7 +318,7 @@ impl Vault {
             || !content.takes_turns && content.class == Class::Output && bytes <= outputs::SMALL_BYTES_MAX
         {
             let turn = outputs::turn_as_partner(&grid, link.id(), content.partner);
-            candidates.sort_by_cached_key(|it| (doubts(it), !is_near(*it), turn(*it)));
+            candidates.sort_by_cached_key(|it| (doubts(it), !is_near(*it), turn(*it), Some(*it) != content.partner));
         }
         let mut targets = (candidates.len() >= copies).then(|| outputs::choose(&grid, &candidates, copies, bytes))?;
         candidates.retain(|&it| !link.has_been_late(it, Lateness::Costly) && link.keeps_pace(it));

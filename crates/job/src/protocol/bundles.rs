@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xorcast_model::engine::{Slots, Token, TokenRange};
-use xorcast_model::{Digest, NodeId, OutputPart, SegmentId};
+use xorcast_model::{Digest, NodeId, OutputPart};
 
 use super::{CharterId, Input, StageRef, WeighedChunk};
 
@@ -108,8 +108,8 @@ pub struct WritePart {
 pub struct Storing {
     /// The part begins with this.
     pub header: Bytes,
-    /// The best place for its far copies.
-    pub partner: Option<SegmentId>,
+    /// A box that has just proved quick, for its far copies.
+    pub partner: Option<NodeId>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -1,8 +1,11 @@
 //! Large results, which stay in their cells until boxes on many segments write the output.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 use xorcast_job::{JobSpec, Phase};
 use xorcast_model::*;
 
@@ -155,4 +158,89 @@ async fn writers_do_not_wait_until_a_holder_of_results_is_found_down() {
         seconds.push(tokio::join!(cluster.check(0, "group", spec), strike).0.seconds["output"]);
     }
     assert!(seconds[1] < seconds[0] + 0.35, "{seconds:?}");
+}
+
+const ORDER: u8 = 26;
+const FETCH_BUNDLE: u8 = 114;
+const WRITE_PART: u8 = 115;
+const PULL_BUNDLE: u8 = 116;
+const LAGGING: std::ops::Range<u16> = 18..24;
+
+type Calls = Arc<Mutex<Vec<(u8, NodeId, Instant)>>>;
+
+impl Open {
+    /// One segment answers its order a second late. Gives every request that any box gets.
+    async fn with_a_lagging_segment() -> (Self, Calls) {
+        let (open, calls) =
+            (Self::thin_at("group", Setup { bits_per_second: 20_000_000, ..THIN }).await, Calls::default());
+        for node in open.cluster.network.grid().nodes() {
+            open.cluster.network.intercept(node, |service, handler| {
+                let (calls, delay_s) = (calls.clone(), u64::from(service.0 == ORDER && LAGGING.contains(&node.0)));
+                Arc::new(move |from, request| {
+                    calls.lock().push((service.0, node, Instant::now()));
+                    handler(from, request)
+                        .then(move |reply| sleep(Duration::from_secs(delay_s)).map(|()| reply))
+                        .boxed()
+                })
+            });
+        }
+        (open, calls)
+    }
+}
+
+fn asked(calls: &Calls, service: u8) -> Vec<(NodeId, Instant)> {
+    calls.lock().iter().filter(|it| it.0 == service).map(|it| (it.1, it.2)).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lagging_segment_sends_its_results_once_and_has_no_other_part_in_the_output() {
+    let (mut open, calls) = Open::with_a_lagging_segment().await;
+    let (spec, began) = (open.spec(), Instant::now());
+    let (output, stats) = open.cluster.boxes[0].worker.coordinate(spec).await.unwrap();
+    let there = |service| asked(&calls, service).iter().filter(|it| LAGGING.contains(&it.0.0)).count();
+    assert_eq!([FETCH_BUNDLE, WRITE_PART, PULL_BUNDLE].map(there), [1, 0, 0]);
+    let mut keepers = output.parts.iter().flat_map(|it| &it.object.placement.keepers);
+    assert!(keepers.all(|it| !LAGGING.contains(&it.node.0)), "{output:?}");
+    let pulls_after_it = asked(&calls, PULL_BUNDLE).iter().filter(|it| it.1 >= began + Duration::from_secs(1)).count();
+    assert_eq!((pulls_after_it, counted(&stats, "writers")), (4, 4), "the others' results were fetched meanwhile");
+    open.cluster.check_output(0, "group", output, &stats).await;
+}
+
+/// Among them is the relay of the lagging crew's results.
+#[tokio::test(start_paused = true)]
+async fn each_writer_and_the_coordinator_may_be_lost_while_the_last_crew_is_awaited() {
+    for (victim, is_paused) in itertools::iproduct!([0, 5, 11, 17, 29], [false, true]) {
+        for delay_ms in [600, 1020] {
+            let (mut open, calls) = Open::with_a_lagging_segment().await;
+            let (spec, cluster) = (open.spec(), &open.cluster);
+            let mut job = Box::pin(cluster.check(0, "group", spec.clone()));
+            assert!(tokio::time::timeout(Duration::from_millis(delay_ms), &mut job).await.is_err());
+            assert!(!asked(&calls, WRITE_PART).is_empty(), "the writers are at work");
+            if is_paused {
+                cluster.network.pause(NodeId(victim))
+            } else {
+                cluster.kill(victim)
+            }
+            let stats = match victim {
+                0 => {
+                    drop(job);
+                    cluster.check(6, "group", spec).await
+                }
+                _ => job.await,
+            };
+            assert!(counted(&stats, "writers") > 0 && counted(&stats, "waves") == 0, "{victim}: {stats:#?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writers_that_answer_pings_and_nothing_else_are_replaced() {
+    for stuck in [&[11][..], &[5, 11, 17, 23, 29]] {
+        let mut open = Open::thin_at("group", Setup { bits_per_second: 20_000_000, ..THIN }).await;
+        for &node in stuck {
+            open.cluster.boxes[node].link.serve(xorcast_net::Service(WRITE_PART), |_, _| std::future::pending());
+        }
+        let stats = open.job().await;
+        assert!(counted(&stats, "writers") > 0 && (stuck.len() > 1 || stats.seconds["output"] < 1.0), "{stats:#?}");
+    }
 }

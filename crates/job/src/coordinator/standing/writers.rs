@@ -12,10 +12,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use xorcast_model::engine::{Lender, Plan, Query, StageInfo, Token, TokenRange};
-use xorcast_model::{Digest, NodeId, OutputPart, SegmentId};
+use xorcast_model::{Digest, Grid, NodeId, OutputPart, SegmentId};
 use xorcast_net::Class;
 
 use super::led::LedStage;
@@ -32,6 +32,8 @@ use crate::worker::Shared;
 const PART_BYTES_MIN: u64 = 64 << 10;
 /// Each writer asks every cell, and each part's keepers go into the log.
 const WRITERS_MAX: usize = 32;
+/// For a writer that has no peers to be judged by, beyond ten times its part's airtime. It doubles for each further one.
+const WAIT_MIN: Duration = Duration::from_secs(20);
 const HOLDERS_NAMED: usize = 3;
 const LAG_GRACE: Duration = Duration::from_millis(100);
 /// Parts differ in size, and a stand-in has all results to fetch.
@@ -54,6 +56,8 @@ pub struct Writers {
     /// A smaller output has no writers.
     bytes_min: u64,
     stage: Option<Arc<Outlined>>,
+    /// Of all results, as far as is known.
+    bytes: u64,
     /// Who has each part.
     boxes: Vec<NodeId>,
     /// Those that have been sent the stage.
@@ -67,19 +71,21 @@ fn parts_for(bytes: u64) -> usize {
     (bytes.div_ceil(PART_BYTES_MIN) as usize).clamp(1, WRITERS_MAX)
 }
 
-/// Where each writer's far copies go. They share no segment's air while there are enough, and lie far from their writer in the
-/// grid's list, as neighbours there may share a storm.
-fn partners(writers: &[SegmentId], prompt: &BTreeSet<SegmentId>, all: &[SegmentId]) -> Vec<Option<SegmentId>> {
-    let mut loads =
-        BTreeMap::from_iter(prompt.iter().map(|&it| (it, writers.iter().filter(|&&own| own == it).count())));
-    let place = |segment| all.binary_search(&segment).unwrap_or(0);
-    let partner = |&own: &SegmentId| {
-        let turn = |segment| (place(segment) + 2 * all.len() - place(own) - all.len() / 2 - 1) % all.len();
-        let (&segment, load) = loads.iter_mut().filter(|it| *it.0 != own).min_by_key(|it| (*it.1, turn(*it.0)))?;
+/// For each writer, the box that takes its far copies. They share no segment's air while there are enough, and lie far from their
+/// writer in the grid's list, as neighbours there may share a storm.
+fn partners(grid: &Grid, writers: &[NodeId], prompt: &[NodeId]) -> Vec<Option<NodeId>> {
+    let all = grid.segments();
+    let place = |node| grid.segment_of(node).and_then(|it| all.binary_search(&it).ok()).unwrap_or(0);
+    let writers = Vec::from_iter(writers.iter().map(|&it| place(it)));
+    let load = |at: usize| writers.iter().filter(|&&own| own == at).count();
+    let mut partners = Vec::from_iter(prompt.iter().map(|&node| (load(place(node)), place(node), node)));
+    let choose = |&own: &usize| {
+        let turn = |at: usize| (at + 2 * all.len() - own - all.len() / 2 - 1) % all.len();
+        let (load, _, node) = partners.iter_mut().filter(|it| it.1 != own).min_by_key(|it| (it.0, turn(it.1)))?;
         *load += 1;
-        Some(segment)
+        Some(*node)
     };
-    writers.iter().map(partner).collect()
+    writers.iter().map(choose).collect()
 }
 
 impl Writers {
@@ -103,6 +109,7 @@ impl Writers {
             reports,
             bytes_min: run.central_bytes_max(),
             stage: None,
+            bytes: 0,
             boxes: Vec::new(),
             introduced: Mutex::default(),
             named: BTreeMap::new(),
@@ -149,13 +156,12 @@ impl Writers {
                 return Ok(None);
             }
         }
-        let (bundles, grid, header) = (self.name(bundles), self.env.link.grid(), self.plan.output_header());
-        let segments = |boxes: &[NodeId]| Vec::from_iter(boxes.iter().filter_map(|&it| grid.segment_of(it)));
-        let partners =
-            partners(&segments(&self.boxes), &segments(&self.prompt()).into_iter().collect(), &grid.segments());
+        self.bytes = bundles.iter().map(|it| it.1.bytes).sum();
+        let (bundles, header) = (self.name(bundles), self.plan.output_header());
+        let partners = partners(&self.env.link.grid(), &self.boxes, &self.prompt());
         let store = |part| {
             let header = if part == 0 { header.clone() } else { Bytes::new() };
-            Some(Storing { header, partner: partners.get(part).copied().flatten() })
+            Some(Storing { header, partner: partners[part] })
         };
         let written = self.ask(&bundles, store).await?;
         Ok(written.into_iter().collect::<Option<Vec<_>>>().map(|all| all.concat()))
@@ -206,7 +212,7 @@ impl Writers {
             shunned: &self.shunned,
         };
         let outlined = outline(&self.env, work, &Manifest::new(), None, Dealing::Whole);
-        (self.stage, self.boxes) = (Some(self.worker.registry.publish(Arc::new(outlined))), boxes);
+        (self.stage, self.boxes, self.bytes) = (Some(self.worker.registry.publish(Arc::new(outlined))), boxes, bytes);
         tracing::debug!(parts, reported = self.reports.so_far().len(), "writers are appointed");
         true
     }
@@ -256,14 +262,19 @@ impl Writers {
         let tolerance = Tolerance { factor: TOLERANCE_FACTOR, grace: self.grace() };
         let race = Race { link, assignments, has_stand_ins: true, tolerance, pings: true, is_input_alike: false };
         let first_token = |part: usize| ((part as u64) << Token::BITS) / parts as u64;
+        let airtime = link.airtime(link.grid().segment_of(link.id()), self.bytes / parts as u64);
+        let mut waits = vec![WAIT_MIN.mul_f64(link.slowness()) + 10 * airtime; parts];
         let ask = |Attempt { work, node }, _: &_| {
+            let wait = waits[work];
+            waits[work] = 2 * wait;
             let range = TokenRange { first: first_token(work) as Token, last: (first_token(work + 1) - 1) as Token };
             let request =
                 WritePart { introduction: self.introduce(node), range, bundles: bundles.to_vec(), store: store(work) };
             let vault = &self.env.vault;
             async move {
                 let asked_at = Instant::now();
-                let Written { parts, before_puts } = call(link, node, Class::Control, &request).await?;
+                let written = timeout(wait, call(link, node, Class::Control, &request)).await;
+                let Written { parts, before_puts } = written.map_err(|_| Failure::of_box("the writer is stuck"))??;
                 let began = asked_at + before_puts.min(asked_at.elapsed());
                 parts.iter().for_each(|part| vault.note_output_put(part.object.id, began));
                 Ok(parts)
