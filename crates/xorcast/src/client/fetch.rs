@@ -6,15 +6,18 @@ use std::io::{self, Read, Seek, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, stream};
+use futures::StreamExt;
+use futures::future::OptionFuture;
+use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use reqwest::{Method, Response};
 use serde::Serialize;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 use xorcast_model::{Digest, wire};
 use xorcast_node::Error;
 use xorcast_node::api::{Job, Missing, Status};
@@ -103,12 +106,13 @@ impl Client {
         let nodes = by_turns(self.nodes.lock().clone(), &job.job_id);
         let segments = nodes.iter().map(|it| it.segment).unique().count();
         let slices = segments.min(SLICES_MAX).min((length / SLICE_BYTES_MIN) as usize);
-        let fetch = |slice| {
+        let route = |slice| {
             let own = nodes.iter().skip(slice).step_by(slices).chain(&nodes).unique_by(|it| &it.name).cloned();
-            let client = Self { http: self.http.clone(), token: self.token.clone(), nodes: Mutex::new(own.collect()) };
-            async move { client.fetch_slice(job, (slice, slices), length, file).await }
+            Self { http: self.http.clone(), token: self.token.clone(), nodes: Mutex::new(own.collect()) }
         };
-        stream::iter(0..slices).map(fetch).buffer_unordered(SLICES_MAX).filter_map(async |it| it).collect().await
+        let routes = Vec::from_iter((0..slices).map(route));
+        let fetch = async |slice, route: usize| routes[route].fetch_slice(job, (slice, slices), length, file).await;
+        all_slices(slices, fetch).await
     }
 
     async fn fetch_slice(&self, job: &Job, slice: (usize, usize), length: u64, file: &File) -> Option<Range<u64>> {
@@ -157,6 +161,39 @@ impl Client {
     }
 }
 
+/// Each slice has a route of its own. The last few are asked for by a route that has finished too, once they have taken twice as
+/// long as the rest: their box or segment may be short of processor time.
+async fn all_slices<T>(count: usize, fetch: impl AsyncFn(usize, usize) -> Option<T>) -> Vec<T> {
+    let (attempt, began) = (async |slice, route| (slice, fetch(slice, route).await), Instant::now());
+    let mut running = FuturesUnordered::from_iter((0..count).map(|slice| attempt(slice, slice)));
+    let (mut hopes, mut fetched, mut quick) = (vec![1; count], Vec::new(), Vec::new());
+    let mut lag = pin!(OptionFuture::from(None));
+    while hopes.iter().any(|&it| it > 0) {
+        tokio::select! { biased;
+            Some((slice, outcome)) = running.next() => match outcome {
+                _ if hopes[slice] == 0 => {}
+                None => hopes[slice] -= 1,
+                Some(outcome) => {
+                    hopes[slice] = 0;
+                    fetched.push(outcome);
+                    quick.push(slice);
+                    if quick.len() == (3 * count).div_ceil(4) {
+                        lag.set(Some(sleep(began.elapsed())).into());
+                    }
+                }
+            },
+            Some(()) = &mut lag => {
+                lag.set(None.into());
+                for ((slice, hopes), &route) in hopes.iter_mut().enumerate().filter(|it| *it.1 > 0).zip(&quick) {
+                    *hopes += 1;
+                    running.push(attempt(slice, route));
+                }
+            }
+        }
+    }
+    fetched
+}
+
 fn rank(job_id: &str, what: impl Serialize) -> Digest {
     Digest::of(&wire::encode(&(job_id, what)))
 }
@@ -183,4 +220,29 @@ fn sha256_of(mut file: &File) -> io::Result<String> {
         sha256.update(&buffer[..length]);
     }
     Ok(hex::encode(sha256.finish()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How long eight slices take by routes of these speeds, and how many requests. A route that takes no time fails.
+    async fn fetched(route_ms: [u64; 8]) -> (Vec<usize>, u128, usize) {
+        let (began, requests) = (Instant::now(), Mutex::new(0));
+        let fetch = async |slice, route: usize| {
+            *requests.lock() += 1;
+            sleep(Duration::from_millis(route_ms[route])).await;
+            (route_ms[route] > 0).then_some(slice)
+        };
+        let slices = all_slices(8, fetch).await.into_iter().sorted().collect();
+        (slices, began.elapsed().as_millis(), requests.into_inner())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_slice_that_lags_far_behind_takes_a_second_route() {
+        let all = Vec::from_iter(0..8);
+        assert_eq!(fetched([100, 100, 9_000, 100, 100, 100, 100, 9_000]).await, (all.clone(), 300, 10));
+        assert_eq!(fetched([9_000, 9_000, 9_000, 9_000, 9_000, 9_000, 15_000, 17_000]).await, (all, 17_000, 8));
+        assert_eq!(fetched([0, 0, 0, 100, 100, 100, 100, 100]).await, (Vec::from_iter(3..8), 100, 8));
+    }
 }

@@ -35,9 +35,10 @@ const WRITERS_MAX: usize = 32;
 /// For a writer that has no peers to be judged by, beyond ten times its part's airtime. It doubles for each further one.
 const WAIT_MIN: Duration = Duration::from_secs(20);
 const HOLDERS_NAMED: usize = 3;
-const LAG_GRACE: Duration = Duration::from_millis(100);
+/// One faulty box makes a crew about this late, and the rest of its segment is as good as any.
+const LAG_GRACE: Duration = Duration::from_millis(250);
 /// Parts differ in size, and a stand-in has all results to fetch.
-const TOLERANCE_FACTOR: f64 = 1.5;
+const TOLERANCE: Tolerance = Tolerance { factor: 1.5, grace: Duration::from_millis(100) };
 /// A lagging crew's results go through another box if that takes no longer. Otherwise its air, not its processors, sets the time.
 const RELAYED_AIRTIME_MAX: Duration = Duration::from_millis(100);
 
@@ -179,12 +180,17 @@ impl Writers {
         LAG_GRACE.mul_f64(self.env.link.slowness())
     }
 
-    /// The delegates that have reported without lagging, and still keep pace. Those of the coordinator's busy segment come last.
+    /// The delegates that have reported without lagging, and still keep pace, as far as writers and partners need them. That of
+    /// the coordinator's busy segment comes last.
     fn prompt(&self) -> Vec<NodeId> {
         let (link, grid, all) = (&self.env.link, self.env.link.grid(), self.reports.so_far());
         let lagging_from = lagging_from(&all, self.crews(), self.grace());
-        let prompt = all.values().filter(|it| lagging_from.is_none_or(|from| it.at <= from)).map(|it| it.delegate);
+        let prompt = all.values().filter(|it| lagging_from.is_none_or(|from| it.at <= from));
+        let prompt = prompt.sorted_by_key(|it| it.at).map(|it| it.delegate);
         let mut prompt = Vec::from_iter(prompt.filter(|&it| link.keeps_pace(it)).unique_by(|&it| grid.segment_of(it)));
+        if !self.boxes.is_empty() {
+            prompt.truncate(2 * self.boxes.len() + 1);
+        }
         // Each job starts at another cell, so that they take turns at keeping outputs.
         let turn = usize::from(u16::from_le_bytes([self.job.0[14], self.job.0[15]])) % prompt.len().max(1);
         prompt.rotate_left(turn);
@@ -226,16 +232,17 @@ impl Writers {
     /// Whom the writers are to ask for each bundle. That box is told to get ready for them.
     fn name(&mut self, bundles: &[(NodeId, &BundleSummary)]) -> Vec<BundleSource> {
         let (link, grid, prompt) = (self.env.link.clone(), self.env.link.grid(), self.prompt());
-        // Writers have the first places.
-        let mut relays =
-            prompt.iter().rev().copied().filter(|&it| grid.segment_of(it) != grid.segment_of(link.id())).cycle();
+        let relays = prompt.iter().copied().filter(|&it| grid.segment_of(it) != grid.segment_of(link.id()));
+        let mut relays = relays.sorted_by_key(|it| self.boxes.contains(it)).cycle();
+        let lagging_from = lagging_from(&self.reports.so_far(), self.crews(), self.grace());
+        let lagging = self.reports.so_far().into_values().filter(|it| lagging_from.is_some_and(|from| it.at > from));
+        let lagging = BTreeSet::from_iter(lagging.map(|it| it.summary.id));
         let mut name = |&(delegate, summary): &(NodeId, &BundleSummary)| {
             if let Some(known) = self.named.get(&summary.id) {
                 return known.clone();
             }
             let is_small = link.airtime(grid.segment_of(delegate), summary.bytes) <= RELAYED_AIRTIME_MAX;
-            let is_prompt = prompt.iter().any(|&it| grid.segment_of(it) == grid.segment_of(delegate));
-            let relay = if is_small && !is_prompt { relays.next() } else { None };
+            let relay = if is_small && lagging.contains(&summary.id) { relays.next() } else { None };
             let holders = holders(&link, delegate).into_iter().take(HOLDERS_NAMED).collect();
             let (source, node) = (BundleSource { id: summary.id, relay, holders }, relay.unwrap_or(delegate));
             let (link, request) =
@@ -259,7 +266,7 @@ impl Writers {
         let neighbours = Vec::from_iter(spares.chain(seconds).chain(self.boxes.iter().copied()).unique());
         let assignments =
             self.boxes.iter().map(|&owner| Assignment { owner, neighbours: neighbours.clone(), bytes: 0 }).collect();
-        let tolerance = Tolerance { factor: TOLERANCE_FACTOR, grace: self.grace() };
+        let tolerance = Tolerance { grace: TOLERANCE.grace.mul_f64(link.slowness()), ..TOLERANCE };
         let race = Race { link, assignments, has_stand_ins: true, tolerance, pings: true, is_input_alike: false };
         let first_token = |part: usize| ((part as u64) << Token::BITS) / parts as u64;
         let airtime = link.airtime(link.grid().segment_of(link.id()), self.bytes / parts as u64);
