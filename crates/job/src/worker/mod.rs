@@ -151,7 +151,8 @@ impl Worker {
     /// The same, but any of the `heirs` could go on after the last finished stage.
     pub async fn coordinate_for(&self, job: JobSpec, heirs: Vec<NodeId>) -> Result<(Output, JobStats), JobError> {
         let env = Env { cpu: self.1.clone(), ..self.0.env.clone() };
-        coordinator::run(&self.0, &env, job, heirs)
+        // These futures are large, and their callers' would hold several on the stack.
+        Box::pin(coordinator::run(&self.0, &env, job, heirs))
             .await
             .map_err(|failure| failure.into_job_error(self.0.env.link.id()))
     }
@@ -164,13 +165,15 @@ impl Worker {
     /// Does now what the input so far allows, so that the next job of the series has less to do. It may be dropped at any time.
     pub async fn round(&self, job: JobSpec) -> Result<(), JobError> {
         let env = Env { cpu: self.1.clone(), ..self.0.env.clone() };
-        coordinator::round(&self.0, &env, job).await.map_err(|failure| failure.into_job_error(self.0.env.link.id()))
+        Box::pin(coordinator::round(&self.0, &env, job))
+            .await
+            .map_err(|failure| failure.into_job_error(self.0.env.link.id()))
     }
 
     /// Runs a job whose output nobody will commit. Its key is a [`crate::passing_key`].
     pub async fn preview(&self, job: JobSpec, bytes_max: u64) -> Result<coordinator::Previewed, JobError> {
         let env = Env { cpu: self.1.clone(), ..self.0.env.clone() };
-        let previewed = coordinator::preview(&self.0, &env, job, bytes_max).await;
+        let previewed = Box::pin(coordinator::preview(&self.0, &env, job, bytes_max)).await;
         previewed.map_err(|failure| failure.into_job_error(self.0.env.link.id()))
     }
 
