@@ -101,7 +101,7 @@ impl Breakdown {
     /// Every machine must call it, and all get the same.
     pub async fn gather(
         facts: Facts<'_>,
-        recording: &Recording,
+        recordings: &[Recording],
         cluster: &Cluster,
         meeting: &mut Meeting,
     ) -> Result<Self> {
@@ -115,7 +115,7 @@ impl Breakdown {
         }
         let phases = Phase::all(steps.iter().chain([&leaders_steps(close, jobs)]));
         let most_done_s = phases.iter().find(|it| it.name == REDUCED).map_or(result_s, |it| it.most_s);
-        let used = meeting.share(SegmentUse::all(cluster, recording, most_done_s, result_s)).await?;
+        let used = meeting.share(SegmentUse::all(cluster, recordings, most_done_s, result_s)).await?;
 
         let bits_per_second = cluster.config.network.segments[0].share_bits_per_second;
         let sound = used.iter().zip(&known).filter(|(_, facts)| !facts.is_afflicted);
@@ -172,10 +172,11 @@ impl Phase {
 
 impl SegmentUse {
     /// This machine's.
-    fn all(cluster: &Cluster, recording: &Recording, most_done_s: f64, result_s: f64) -> Vec<Self> {
-        let (early, whole, own) = (recording.until(most_done_s), recording.until(result_s), cluster.state.segments());
-        let of = |(index, &segment): (usize, &SegmentId)| {
-            let boxes = || cluster.state.nodes.iter().zip(&early.boxes).filter(|(node, _)| node.segment == segment);
+    fn all(cluster: &Cluster, recordings: &[Recording], most_done_s: f64, result_s: f64) -> Vec<Self> {
+        let own = cluster.state.segments();
+        let of = |(&segment, recording): (&SegmentId, &Recording)| {
+            let (early, whole) = (recording.until(most_done_s), recording.until(result_s));
+            let boxes = || cluster.state.nodes.iter().filter(|node| node.segment == segment).zip(&early.boxes);
             let each = || boxes().flat_map(|(node, time)| time.threads.iter().map(move |it| (node, it.0, *it.1)));
             let mut threads = BTreeMap::new();
             each().for_each(|(_, name, time)| time.add_to(&mut threads, name, 1.0));
@@ -186,14 +187,14 @@ impl SegmentUse {
                 boxes: boxes().count(),
                 threads,
                 on_disk_s: boxes().map(|(_, time)| time.on_disk_s).sum(),
-                early_air_bytes: early.airtime.get(index).map_or(0, Airtime::total),
+                early_air_bytes: early.airtime.total(),
                 early_cores: early.cores,
                 busiest_thread: busiest.map(|(node, name, time)| (node.name.clone(), name.clone(), time)),
-                airtime: whole.airtime.get(index).copied().unwrap_or_default(),
+                airtime: whole.airtime,
                 cores: whole.cores,
             }
         };
-        own.iter().enumerate().map(of).collect()
+        own.iter().zip(recordings).map(of).collect()
     }
 
     fn computing_s(&self) -> f64 {

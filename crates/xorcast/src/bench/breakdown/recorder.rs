@@ -1,4 +1,4 @@
-//! Samples what this machine's boxes, segments and cores do after a close. It has a thread of its own, as striking a box can block.
+//! Samples what this machine's boxes, segments and cores do after a close.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -6,7 +6,6 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 
 use anyhow::{Result, anyhow};
-use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use xorcast_model::SegmentId;
 use xorcast_net::{Airtime, Class, EmulatorControl};
@@ -15,7 +14,8 @@ use crate::bench::clock::Close;
 use crate::cluster::process::Process;
 use crate::cluster::{Cluster, NodeState};
 
-const FIRST_SAMPLE_S: f64 = -0.25;
+/// The second then falls just before the close, while the machine is still quiet.
+const FIRST_SAMPLE_S: f64 = -0.3;
 const INTERVAL_MIN_S: f64 = 0.25;
 /// Of the time since the close, so that a long wait takes few samples.
 const INTERVAL_SHARE: f64 = 0.1;
@@ -45,21 +45,29 @@ pub struct BoxTime {
     pub on_disk_s: f64,
 }
 
-/// What was used in some time. The lists follow this machine's boxes and segments.
+/// What a segment used in some time, and its whole machine's cores.
 #[derive(Clone, Debug, Default)]
 pub struct Spent {
     pub boxes: Vec<BoxTime>,
-    pub airtime: Vec<Airtime>,
+    pub airtime: Airtime,
     pub cores: CoreTime,
 }
 
 /// What was used between each sample and the next, with their times.
 pub struct Recording(Vec<(f64, f64, Spent)>);
 
+/// Each segment has a thread. One for all would lose its core at the close, and read the last segments too late.
 pub struct Recorder {
-    /// Dropping it ends the thread.
-    stop: mpsc::Sender<()>,
-    thread: JoinHandle<Result<Recording>>,
+    /// Dropping them ends the threads.
+    stops: Vec<mpsc::Sender<()>>,
+    threads: Vec<JoinHandle<Result<Recording>>>,
+}
+
+struct Probe {
+    close: Close,
+    segment: SegmentId,
+    nodes: Vec<NodeState>,
+    control: EmulatorControl,
 }
 
 /// The counters as they stand.
@@ -67,7 +75,7 @@ struct Sample {
     at_s: f64,
     /// By box, and then by the thread's ID.
     threads: Vec<BTreeMap<i32, Thread>>,
-    airtime: Vec<Airtime>,
+    airtime: Airtime,
     cores: CoreTime,
 }
 
@@ -80,31 +88,46 @@ struct Thread {
 impl Recorder {
     /// It follows the processes that run now, from the close until `end_s` at the latest.
     pub fn start(cluster: &Cluster, close: Close, end_s: f64) -> Self {
-        let (control, nodes) = (EmulatorControl::new(&cluster.config.network), cluster.state.nodes.clone());
-        let (segments, (stop, stopped)) = (cluster.state.segments(), mpsc::channel());
-        let record = move || {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            let (mut spans, mut last, mut next_s) = (Vec::new(), None::<Sample>, FIRST_SAMPLE_S);
-            loop {
-                let is_stopped = stopped.recv_timeout(close.time_until(next_s)) != Err(RecvTimeoutError::Timeout);
-                let at_s = close.now_s();
-                // On a machine that is short of time an emulator may fail to answer. The next sample covers the gap.
-                if let Ok(now) = runtime.block_on(Sample::take(close, &nodes, &control, &segments)) {
-                    spans.extend(last.map(|last| (last.at_s, now.at_s, now.since(&last))));
-                    last = Some(now);
-                }
-                if is_stopped || at_s >= end_s {
-                    return Ok(Recording(spans));
-                }
-                next_s = at_s + INTERVAL_MIN_S.max(at_s * INTERVAL_SHARE);
-            }
+        let start = |segment| {
+            let nodes = cluster.state.nodes.iter().filter(|node| node.segment == segment).cloned().collect();
+            let probe = Probe { close, segment, nodes, control: EmulatorControl::new(&cluster.config.network) };
+            let (stop, stopped) = mpsc::channel();
+            (stop, thread::spawn(move || probe.record(&stopped, end_s)))
         };
-        Self { stop, thread: thread::spawn(record) }
+        let (stops, threads) = cluster.state.segments().into_iter().map(start).unzip();
+        Self { stops, threads }
     }
 
-    pub fn stop(self) -> Result<Recording> {
-        drop(self.stop);
-        self.thread.join().map_err(|_| anyhow!("the recorder crashed"))?
+    /// For each of this machine's segments.
+    pub fn stop(self) -> Result<Vec<Recording>> {
+        drop(self.stops);
+        self.threads.into_iter().map(|it| it.join().map_err(|_| anyhow!("the recorder crashed"))?).collect()
+    }
+}
+
+impl Probe {
+    fn record(&self, stopped: &mpsc::Receiver<()>, end_s: f64) -> Result<Recording> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let (mut spans, mut last, mut next_s) = (Vec::new(), None::<Sample>, FIRST_SAMPLE_S);
+        loop {
+            let is_stopped = stopped.recv_timeout(self.close.time_until(next_s)) != Err(RecvTimeoutError::Timeout);
+            let at_s = self.close.now_s();
+            // On a machine that is short of time an emulator may fail to answer. The next sample covers the gap.
+            if let Ok(now) = runtime.block_on(self.sample(at_s)) {
+                spans.extend(last.map(|last| (last.at_s, at_s, now.since(&last))));
+                last = Some(now);
+            }
+            if is_stopped || at_s >= end_s {
+                return Ok(Recording(spans));
+            }
+            next_s = at_s + INTERVAL_MIN_S.max(at_s * INTERVAL_SHARE);
+        }
+    }
+
+    async fn sample(&self, at_s: f64) -> Result<Sample> {
+        let cores = CoreTime::parse(&fs::read_to_string("/proc/stat")?).unwrap_or_default();
+        let threads = self.nodes.iter().map(|node| node.process().map(Thread::all_of).unwrap_or_default()).collect();
+        Ok(Sample { at_s, threads, airtime: self.control.traffic(self.segment).await?.by_class, cores })
     }
 }
 
@@ -123,10 +146,7 @@ impl Spent {
     fn add(&mut self, other: &Self, share: f64) {
         self.boxes.resize_with(other.boxes.len(), BoxTime::default);
         self.boxes.iter_mut().zip(&other.boxes).for_each(|(sum, time)| sum.add(time, share));
-        self.airtime.resize_with(other.airtime.len(), Airtime::default);
-        for (sum, airtime) in self.airtime.iter_mut().zip(&other.airtime) {
-            Class::ALL.into_iter().for_each(|class| sum[class] += (airtime[class] as f64 * share) as u64);
-        }
+        Class::ALL.into_iter().for_each(|class| self.airtime[class] += (other.airtime[class] as f64 * share) as u64);
         self.cores = self.cores.plus(other.cores, share);
     }
 }
@@ -162,18 +182,6 @@ impl CoreTime {
 }
 
 impl Sample {
-    async fn take(
-        close: Close,
-        nodes: &[NodeState],
-        control: &EmulatorControl,
-        segments: &[SegmentId],
-    ) -> Result<Self> {
-        let (at_s, cores) = (close.now_s(), CoreTime::parse(&fs::read_to_string("/proc/stat")?).unwrap_or_default());
-        let traffic = try_join_all(segments.iter().map(|&segment| control.traffic(segment))).await?;
-        let threads = nodes.iter().map(|node| node.process().map(Thread::all_of).unwrap_or_default()).collect();
-        Ok(Self { at_s, threads, airtime: traffic.into_iter().map(|it| it.by_class).collect(), cores })
-    }
-
     fn since(&self, before: &Self) -> Spent {
         let of_box = |(now, earlier): (&BTreeMap<i32, Thread>, &BTreeMap<i32, Thread>)| {
             let on_disk_s = if now.values().any(|it| it.is_on_disk) { self.at_s - before.at_s } else { 0.0 };
@@ -186,7 +194,7 @@ impl Sample {
         };
         Spent {
             boxes: self.threads.iter().zip(&before.threads).map(of_box).collect(),
-            airtime: self.airtime.iter().zip(&before.airtime).map(|(now, earlier)| now.since(earlier)).collect(),
+            airtime: self.airtime.since(&before.airtime),
             cores: self.cores.plus(before.cores, -1.0),
         }
     }
@@ -219,7 +227,7 @@ mod tests {
             let time = ThreadTime { computing, waiting_for_core: 0.0 };
             (id, Thread { name: "pool".into(), time, is_on_disk: id == 3 })
         };
-        let airtime = vec![Airtime { ingest: (at_s * 100.0 + 100.0) as u64, ..Airtime::default() }];
+        let airtime = Airtime { ingest: (at_s * 100.0 + 100.0) as u64, ..Airtime::default() };
         let threads = vec![threads.iter().map(thread).collect()];
         Sample { at_s, threads, airtime, cores: CoreTime::parse(stat).unwrap() }
     }
@@ -233,7 +241,7 @@ mod tests {
         ];
         let spans = samples.windows(2).map(|pair| (pair[0].at_s, pair[1].at_s, pair[1].since(&pair[0])));
         let Spent { boxes, airtime, cores } = Recording(spans.collect()).until(2.0);
-        assert_eq!((boxes[0].threads["pool"].computing, boxes[0].on_disk_s, airtime[0].ingest), (1.25, 1.0, 200));
+        assert_eq!((boxes[0].threads["pool"].computing, boxes[0].on_disk_s, airtime.ingest), (1.25, 1.0, 200));
         assert_eq!(cores, CoreTime { all: 200.0, idle: 30.0, stolen: 120.0 });
     }
 }

@@ -114,13 +114,13 @@ impl<'a> Grid<'a> {
     /// Runs an open window to its final result, and gathers all machines' figures.
     pub async fn time(&mut self, plan: &Plan, drafts: Drafts, output: &Path) -> Result<Outcome> {
         let trial = Trial::begin(self.args, plan, &mut self.cluster, &self.client, &mut self.meter).await?;
-        let Seen { segments, further_jobs, recording } = trial.run(drafts, output, &mut self.meeting).await?;
+        let Seen { segments, further_jobs, recordings } = trial.run(drafts, output, &mut self.meeting).await?;
         let segments = self.meeting.share(segments).await?;
         self.windows += 1;
 
         let jobs = jobs_of(&self.client, &plan.name, plan.window).await?;
         let outcome = Outcome::new(plan, self.args.faults, segments, jobs).context("a result's job is not listed")?;
-        let breakdown = Some(Breakdown::gather(outcome.facts(), &recording, &self.cluster, &mut self.meeting).await?);
+        let breakdown = Some(Breakdown::gather(outcome.facts(), &recordings, &self.cluster, &mut self.meeting).await?);
         Ok(Outcome { is_first_of_its_cluster: self.windows == 1, further_jobs, breakdown, ..outcome })
     }
 

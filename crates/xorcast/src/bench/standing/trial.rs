@@ -89,7 +89,7 @@ pub struct Trial<'a> {
 pub struct Seen {
     pub segments: Vec<SegmentOutcome>,
     pub further_jobs: Vec<Job>,
-    pub recording: Recording,
+    pub recordings: Vec<Recording>,
 }
 
 impl<'a> Trial<'a> {
@@ -170,7 +170,7 @@ impl<'a> Trial<'a> {
             self.tell(&at_result, Some(result_s), fetched.as_ref().map(|it| it.at_s))?;
         }
 
-        let recording = recorder.stop()?;
+        let recordings = recorder.stop()?;
         let (mut at_end, mut return_to_final_s) = (at_result.clone(), None);
         if is_early {
             return_to_final_s = self.bring_back(strikes.clone(), &job).await?;
@@ -221,7 +221,7 @@ impl<'a> Trial<'a> {
         Ok(Seen {
             segments: self.cluster.state.segments().into_iter().enumerate().map(outcome).collect(),
             further_jobs,
-            recording,
+            recordings,
         })
     }
 

@@ -215,10 +215,10 @@ pub async fn run(args: &Args, folder: &Path) -> Result<()> {
     let segments = Vec::from_iter(cluster.config.network.segments.iter().map(|it| it.id));
     let (mut runs, mut details) = (Vec::new(), Vec::new());
     for (seen, recorder) in windows.iter().zip(recorders) {
-        let (recording, jobs) = (recorder.stop()?, jobs_of(&client, SCHEDULE, calendar.window(seen.window)).await?);
+        let (recordings, jobs) = (recorder.stop()?, jobs_of(&client, SCHEDULE, calendar.window(seen.window)).await?);
         let (mut figures, mut detail) = (seen.figures(stormy), json!(seen));
         if let Some(facts) = seen.facts(calendar.close(seen.window), &jobs, &segments) {
-            let breakdown = Breakdown::gather(facts, &recording, &cluster, &mut meeting).await?;
+            let breakdown = Breakdown::gather(facts, &recordings, &cluster, &mut meeting).await?;
             print_lines(format_args!("\n{}\n{breakdown}", seen.line()))?;
             figures.extend(breakdown.figures());
             detail["breakdown"] = json!(breakdown);
