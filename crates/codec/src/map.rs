@@ -10,7 +10,7 @@ use crate::arrays::{Rows, project};
 use crate::chunk::{SORT_BYTES_MAX, read_heads, read_runs, slices, within_bounds};
 use crate::cut::cut;
 use crate::frame;
-use crate::index::{Index, Page};
+use crate::index::{Index, Page, Presence};
 use crate::keys::KeyHeads;
 use crate::lane::Kind;
 use crate::layout::{Role, TimeGrain};
@@ -213,7 +213,7 @@ impl Builder {
         if bytes + places.len() * size_of::<u32>() > u32::MAX as usize {
             return Err(EngineError::Query("one map gave over 4 GiB".into()));
         }
-        let mut pages = lay_out(order, &mut places, len as u32, bytes);
+        let (mut pages, presence) = lay_out(order, &mut places, len as u32, bytes);
         let starts = Vec::from_iter(places.into_iter().map(|(start, _)| start));
 
         let (mut records, mut starts) = (vec![0; len + PADDING_BYTES], &starts[..]);
@@ -234,7 +234,7 @@ impl Builder {
             formats,
             is_compressible,
             records,
-            index: Index::new(pages, len as u32),
+            index: Index::new(pages, len as u32, presence),
             bytes,
             _reservation: reservation,
         })
@@ -243,9 +243,10 @@ impl Builder {
 
 /// Puts records in the order of their tokens. `places` has each one's length, which becomes its start, and its weight.
 /// Each of `order` is a token above its record's place there. The records take `len`, and with their bodies `bytes`.
-fn lay_out(order: Vec<u64>, places: &mut [(u32, u32)], len: u32, bytes: usize) -> Vec<Page> {
+fn lay_out(order: Vec<u64>, places: &mut [(u32, u32)], len: u32, bytes: usize) -> (Vec<Page>, Presence) {
     let order = sorted_by_upper_half(order);
     let tokens = order.windows(2).filter(|pair| pair[0] >> 32 != pair[1] >> 32).count() + 1;
+    let presence = Presence::new(order.iter().map(|entry| (entry >> 32) as Token), tokens, bytes);
     let page_bytes =
         if tokens * TOKEN_PAGE_BYTES_MIN <= bytes { 0 } else { SHARED_PAGE_BYTES * len as usize / bytes.max(1) };
     // Whether a run starts a page is a toss-up, so the next page is always written and only sometimes kept.
@@ -264,7 +265,7 @@ fn lay_out(order: Vec<u64>, places: &mut [(u32, u32)], len: u32, bytes: usize) -
         offset += std::mem::replace(place, offset);
     }
     pages.truncate(count);
-    pages
+    (pages, presence)
 }
 
 /// A stable radix sort. Tokens are in no order, so a sort by comparisons would guess half its branches wrongly.
