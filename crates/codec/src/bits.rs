@@ -1,5 +1,7 @@
 //! Bit streams, least significant bit first, and the codes for single numbers.
 
+use std::ops::BitXor;
+
 use crate::{Damaged, Decoded, ensure};
 
 /// The most bits that one unaligned load or store can move.
@@ -302,11 +304,14 @@ pub fn word_at(bytes: &[u8], offset: usize) -> u64 {
 }
 
 /// Brings the first `bytes_max` of each part into the cache. The misses overlap here, while a reader would wait for each.
-pub fn prefetch<'a>(parts: impl Iterator<Item = &'a [u8]>, bytes_max: usize) {
-    let touch = |sum: u8, part: &[u8]| {
-        let part = &part[..part.len().min(bytes_max)];
-        let ends = part.first().zip(part.last()).map_or(0, |(first, last)| first ^ last);
-        part.iter().step_by(64).skip(1).fold(sum ^ ends, |sum, &byte| sum ^ byte)
+pub fn prefetch<'a, T>(parts: impl Iterator<Item = &'a [T]>, bytes_max: usize)
+where
+    T: Copy + Default + BitXor<Output = T> + 'a,
+{
+    let touch = |sum: T, part: &[T]| {
+        let part = &part[..part.len().min(bytes_max / size_of::<T>())];
+        let ends = part.first().zip(part.last()).map_or(T::default(), |(&first, &last)| first ^ last);
+        part.iter().step_by(64 / size_of::<T>()).skip(1).fold(sum ^ ends, |sum, &item| sum ^ item)
     };
-    std::hint::black_box(parts.fold(0, touch));
+    std::hint::black_box(parts.fold(T::default(), touch));
 }

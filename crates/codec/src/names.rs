@@ -10,6 +10,9 @@ use crate::integers::BLOCK_LEN_MAX;
 use crate::lane::{Kind, Lane};
 use crate::scatter::Rice;
 
+/// Most runs are a few rows of a far feeder, or late ones. To clear room for a long one would take longer than they do.
+const SHORT_RUN_ROWS_MAX: usize = 8;
+
 #[inline(always)]
 fn compare(kind: Kind, (left, a): (&Lane, usize), (right, b): (&Lane, usize)) -> Ordering {
     match kind {
@@ -80,10 +83,15 @@ pub fn write(out: &mut BitWriter, first_bits: Option<u32>, names: &[i64]) {
         Some(bits) => out.put(names[0] as u64, bits),
         None => out.signed(names[0]),
     }
-    if names.len() == 1 {
-        return;
+    match names.len() {
+        1 => {}
+        ..=SHORT_RUN_ROWS_MAX => write_gaps::<SHORT_RUN_ROWS_MAX>(out, names),
+        _ => write_gaps::<BLOCK_LEN_MAX>(out, names),
     }
-    let (mut gaps, mut repeats, mut count) = ([0; BLOCK_LEN_MAX], [0_u8; BLOCK_LEN_MAX], 0);
+}
+
+fn write_gaps<const LEN_MAX: usize>(out: &mut BitWriter, names: &[i64]) {
+    let (mut gaps, mut repeats, mut count) = ([0; LEN_MAX], [0_u8; LEN_MAX], 0);
     for (at, pair) in names.windows(2).enumerate() {
         (gaps[count], repeats[at - count]) = (pair[1].wrapping_sub(pair[0]).wrapping_sub(1) as u64, at as u8);
         count += usize::from(pair[0] != pair[1]);
@@ -93,7 +101,7 @@ pub fn write(out: &mut BitWriter, first_bits: Option<u32>, names: &[i64]) {
         dispatch!(Level::new(), _ => {
             let (rice, _) = Rice::fitting(&gaps[..count]);
             rice.write(out);
-            rice.write_each(out, gaps[..count].iter().copied());
+            rice.write_each::<LEN_MAX>(out, gaps[..count].iter().copied());
         });
     }
 }

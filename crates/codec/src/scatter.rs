@@ -55,16 +55,21 @@ impl Rice {
     }
 
     #[inline(always)]
-    pub fn write_each(self, out: &mut BitWriter, distances: impl Iterator<Item = u64> + Clone) {
+    pub fn write_each<const LEN_MAX: usize>(self, out: &mut BitWriter, distances: impl Iterator<Item = u64> + Clone) {
         let parts = |distance: u64| {
             let (zeros, rest_bits) = shape(distance, self.0);
             (zeros, distance - least_with(zeros, self.0), rest_bits)
         };
         let (zeros_max, rest_bits_max) = shape(distances.clone().fold(0, |all, it| all | it), self.0);
         if zeros_max + rest_bits_max < STEP_BITS_MAX {
-            return out.put_each(
-                distances.map(parts).map(|(zeros, rest, bits)| ((rest << 1 | 1) << zeros, zeros + 1 + bits)),
-            );
+            // A vector unit makes the codes, each with its length in the top byte. Only placing them goes one by one.
+            let (mut codes, mut count) = ([0_u64; LEN_MAX], 0);
+            for (code, (zeros, rest, bits)) in codes.iter_mut().zip(distances.map(parts)) {
+                *code = (rest << 1 | 1) << zeros | u64::from(zeros + 1 + bits) << STEP_BITS_MAX;
+                count += 1;
+            }
+            let split = |&code: &u64| (low_bits(code, STEP_BITS_MAX), (code >> STEP_BITS_MAX) as u32);
+            return out.put_each(codes[..count].iter().map(split));
         }
         for (zeros, rest, rest_bits) in distances.map(parts) {
             out.put(1 << zeros, zeros + 1);
@@ -119,7 +124,7 @@ impl Plan {
     pub fn write(self, out: &mut BitWriter, values: &[i64]) {
         self.rice.write(out);
         out.signed(self.center >> Self::center_unit(self.rice));
-        self.rice.write_each(out, values.iter().map(|value| zigzag(value.wrapping_sub(self.center))));
+        self.rice.write_each::<BLOCK_LEN_MAX>(out, values.iter().map(|value| zigzag(value.wrapping_sub(self.center))));
     }
 }
 
@@ -128,6 +133,9 @@ pub fn read(source: &mut BitReader<'_>, values: &mut [i64]) {
     let mut bits = *source;
     let rice = Rice::read(&mut bits);
     let center = bits.signed() << Plan::center_unit(rice);
-    values.iter_mut().for_each(|value| *value = center.wrapping_add(unzigzag(rice.read_one(&mut bits))));
+    // A closure would not be inlined, and so would lack the vector unit's instructions for bits.
+    for value in values {
+        *value = center.wrapping_add(unzigzag(rice.read_one(&mut bits)));
+    }
     *source = bits;
 }

@@ -6,15 +6,13 @@
 
 mod picks;
 
-use std::collections::hash_map::Entry;
-
 use arrow::datatypes::Schema;
 use bytes::Bytes;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use xorcast_model::engine::Result;
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::bits::{BitReader, BitWriter};
+use crate::bits::{BitReader, BitWriter, prefetch};
 use crate::block::BlockWriter;
 use crate::chunk::{CHUNK_ROWS_MAX, is_sparse, read_heads, read_runs, stored_kinds, write_chunk};
 use crate::frame::fits_head;
@@ -32,12 +30,24 @@ const LIST_BYTES: usize = 160;
 const RESTORED_BYTES_MAX: usize = 4 << 20;
 const CHUNKS_MAX: usize = 4_096;
 const COLUMNS_MAX: usize = 4_096;
+/// A longer list is shared by several runs, and each reads only its own stretch.
+const PREFETCHED_BYTES_MAX: usize = 8 * RUN_ROWS_MAX;
 
 /// See [`xorcast_model::engine::Roster`].
 #[derive(Default)]
 pub struct Roster {
-    lists: FxHashMap<Head, Lane>,
+    numbers: FxHashMap<Head, usize>,
+    lists: Vec<List>,
     bytes: usize,
+    /// How many objects it has restored.
+    restored: u64,
+}
+
+#[derive(Default)]
+struct List {
+    names: Lane,
+    /// The last restored object that had a run of it. An object's first such run brings the list's news.
+    met_in: u64,
 }
 
 /// The kind of the names, and a hash of what their run's rows share. Heads that collide only share a list.
@@ -123,8 +133,8 @@ impl Roster {
         for (chunk, opened) in chunks.iter().zip(&bodies) {
             let abridged = opened.as_ref().map(|(named, bodies)| {
                 let mut ends = Vec::with_capacity(bodies.len());
-                for (head, body) in named.heads.iter().zip(bodies) {
-                    self.abridge_run(*head, body, news.remove(head), &mut writer);
+                for ((head, body), number) in named.heads.iter().zip(bodies).zip(self.numbers_of(&named.heads)) {
+                    self.abridge_run(head.0, number, body, news.remove(head), &mut writer);
                     ends.push(writer.out.align());
                 }
                 named.chunk(&kinds, writer.out.drain(), &ends)
@@ -143,7 +153,7 @@ impl Roster {
         let (mut news, mut bytes) = (FxHashMap::<Head, Lane>::default(), 0);
         let no_list = Lane::default();
         for (head @ &(kind, _), Body { names, .. }) in runs {
-            let list = self.lists.get(head).unwrap_or(&no_list);
+            let list = self.numbers.get(head).map_or(&no_list, |&number| &self.lists[number].names);
             let lacking = names::places(kind, list, names).zip(0..).filter(|(place, _)| place.is_err());
             bytes += if news.contains_key(head) || !list.is_empty() { 0 } else { LIST_BYTES };
             let new = news.entry(*head).or_default();
@@ -157,7 +167,14 @@ impl Roster {
     }
 
     /// The object's first run of a head brings that head's `news`.
-    fn abridge_run(&mut self, head @ (kind, _): Head, body: &Body<'_>, news: Option<Lane>, writer: &mut BlockWriter) {
+    fn abridge_run(
+        &mut self,
+        kind: Kind,
+        number: usize,
+        body: &Body<'_>,
+        news: Option<Lane>,
+        writer: &mut BlockWriter,
+    ) {
         writer.out.count(body.names.len() - 1);
         if let Some(news) = news {
             writer.out.count(news.len());
@@ -166,9 +183,9 @@ impl Roster {
                 block.extend(kind, &news, start..news.len().min(start + RUN_ROWS_MAX));
                 terse::write(writer, forms_of_news(kind), kind, &block);
             }
-            self.learn(head, &news);
+            self.learn(kind, number, &news);
         }
-        let list = &self.lists[&head];
+        let list = &self.lists[number].names;
         let places = names::places(kind, list, &body.names).map(|place| place.expect("it has been learned"));
         picks::write(&mut writer.out, &Vec::from_iter(places), list.len());
         let ((mut front, front_bits), (mut rest, rest_bits)) = (body.front, body.rest);
@@ -183,13 +200,14 @@ impl Roster {
         let kind = |bits: &mut BitReader<'_>| Kind::of_code(bits.count(u8::MAX.into())? as u8).ok_or(Damaged);
         let kinds = (0..bits.count(COLUMNS_MAX)?).map(|_| kind(&mut bits)).collect::<Decoded<Vec<_>>>()?;
         let (sum, count, all) = (bits.take(u64::BITS), bits.count(CHUNKS_MAX)?, vec![true; kinds.len()]);
-        let (mut chunks, mut met, mut writer, mut bytes) = (Vec::new(), FxHashSet::default(), names_writer(), 0);
+        let (mut chunks, mut writer, mut bytes) = (Vec::new(), names_writer(), 0);
+        self.restored += 1;
         for _ in 0..count {
             let (is_abridged, len) = (bits.flag(), bits.number() as usize);
             let mut chunk = abridged.slice_ref(bits.bytes(len)?);
             if is_abridged {
                 let named = Named::of(read_heads(&kinds, &chunk, &all)?).ok_or(Damaged)?;
-                chunk = self.restore_chunk(&kinds, &named, &mut met, &mut writer)?;
+                chunk = self.restore_chunk(&kinds, &named, &mut writer)?;
             }
             bytes += chunk.len();
             ensure(bytes <= RESTORED_BYTES_MAX)?;
@@ -200,22 +218,17 @@ impl Roster {
         Ok(chunks)
     }
 
-    fn restore_chunk(
-        &mut self,
-        kinds: &[Kind],
-        named: &Named,
-        met: &mut FxHashSet<Head>,
-        writer: &mut BlockWriter,
-    ) -> Decoded<Bytes> {
+    fn restore_chunk(&mut self, kinds: &[Kind], named: &Named, writer: &mut BlockWriter) -> Decoded<Bytes> {
         let (mut ends, mut places, mut names) = (Vec::with_capacity(named.heads.len()), Vec::new(), Lane::default());
         let (mut rows_in_all, mut bodies) = (0, BitReader::new(&named.runs.bodies));
-        for (&head @ (kind, _), &end) in named.heads.iter().zip(&named.runs.ends) {
+        for ((&(kind, _), &end), number) in named.heads.iter().zip(&named.runs.ends).zip(self.numbers_of(&named.heads))
+        {
             let rows = bodies.count(RUN_ROWS_MAX - 1)? + 1;
             rows_in_all += rows;
-            if met.insert(head) {
-                self.read_news(head, &mut bodies)?;
+            if std::mem::replace(&mut self.lists[number].met_in, self.restored) != self.restored {
+                self.read_news(kind, number, &mut bodies)?;
             }
-            let list = &self.lists[&head];
+            let list = &self.lists[number].names;
             picks::read(&mut bodies, rows, list.len(), &mut places)?;
             ensure(rows_in_all <= CHUNK_ROWS_MAX)?;
             names.clear();
@@ -233,25 +246,37 @@ impl Roster {
         Ok(named.chunk(kinds, writer.out.drain(), &ends))
     }
 
-    fn read_news(&mut self, head @ (kind, _): Head, bits: &mut BitReader<'_>) -> Decoded<()> {
+    fn read_news(&mut self, kind: Kind, number: usize, bits: &mut BitReader<'_>) -> Decoded<()> {
         let (count, mut news) = (bits.count(BYTES_MAX / size_of::<i64>())?, Lane::default());
         while news.len() < count {
             read_block(bits, forms_of_news(kind), kind, RUN_ROWS_MAX.min(count - news.len()), &mut news)?;
         }
         ensure(news.nulls.is_empty() && fits_head(kind, &news) && self.bytes + news.memory_bytes() <= 2 * BYTES_MAX)?;
-        self.learn(head, &news);
+        self.learn(kind, number, &news);
         Ok(())
     }
 
-    fn learn(&mut self, head @ (kind, _): Head, news: &Lane) {
-        self.bytes += news.memory_bytes();
-        match self.lists.entry(head) {
-            Entry::Occupied(_) if news.is_empty() => {}
-            Entry::Occupied(mut list) => _ = list.insert(names::merged(kind, list.get(), news)),
-            Entry::Vacant(list) => {
+    /// Of these heads' lists, which it starts if need be. A minute has passed since they were last in any cache, so it
+    /// asks for all at once.
+    fn numbers_of(&mut self, heads: &[Head]) -> Vec<usize> {
+        let number_of = |&head: &Head| {
+            *self.numbers.entry(head).or_insert_with(|| {
                 self.bytes += LIST_BYTES;
-                list.insert(news.clone());
-            }
+                self.lists.push(List::default());
+                self.lists.len() - 1
+            })
+        };
+        let numbers = Vec::from_iter(heads.iter().map(number_of));
+        let names = Vec::from_iter(numbers.iter().map(|&number| &self.lists[number].names.values[..]));
+        prefetch(names.into_iter(), PREFETCHED_BYTES_MAX);
+        numbers
+    }
+
+    fn learn(&mut self, kind: Kind, number: usize, news: &Lane) {
+        self.bytes += news.memory_bytes();
+        let list = &mut self.lists[number].names;
+        if !news.is_empty() {
+            *list = if list.is_empty() { news.clone() } else { names::merged(kind, list, news) };
         }
     }
 
