@@ -9,20 +9,21 @@ use crate::groups::Groups;
 use crate::lane::Lane;
 use crate::layout::Layout;
 use crate::map::Key;
-use crate::runs::Runs;
+use crate::runs::{RUN_ROWS_MAX, Runs};
 
 /// The key's columns of some runs' heads, as they are stored.
 pub struct KeyHeads {
     layout: Layout,
     heads: Vec<Lane>,
     len: usize,
+    body_bytes: usize,
 }
 
 impl KeyHeads {
     /// For about `chunks` times these runs.
     pub fn new(runs: &Runs, columns: &[usize], chunks: usize) -> Self {
         let layout = runs.layout.project(columns);
-        let mut keys = Self { layout, heads: Lane::many(columns.len()), len: 0 };
+        let mut keys = Self { layout, heads: Lane::many(columns.len()), len: 0, body_bytes: 0 };
         keys.add(runs, columns);
         keys.heads.iter_mut().for_each(|lane| lane.reserve_times(chunks - 1));
         keys
@@ -38,12 +39,13 @@ impl KeyHeads {
             lane.extend(own.stored_kind(), &runs.heads[column], 0..runs.len());
         }
         self.len += runs.len();
+        self.body_bytes += runs.bodies.len();
     }
 
     /// One for each run. `schema` is that of the key's columns.
     pub fn into_tokens(self, key: &Key<'_>, schema: &SchemaRef) -> Result<Vec<Token>> {
-        // Flat rows seldom share a key.
-        if self.layout.is_flat {
+        // Flat rows seldom share a key, and sparse runs only once they are full.
+        if self.layout.is_flat || self.layout.is_sparse() && self.body_bytes < self.len * RUN_ROWS_MAX {
             return self.each_token(key, schema);
         }
         let (mut groups, mut heads) = (Groups::whole(self.len), Lane::many(self.heads.len()));
@@ -53,7 +55,7 @@ impl KeyHeads {
         for (head, (kind, lane)) in heads.iter_mut().zip(&lanes) {
             head.gather(*kind, lane, groups.firsts.iter().map(|&run| run as usize));
         }
-        let tokens = Self { layout: self.layout, heads, len: groups.len() }.each_token(key, schema)?;
+        let tokens = Self { heads, len: groups.len(), ..self }.each_token(key, schema)?;
         Ok(groups.of_row.into_iter().map(|group| tokens[group as usize]).collect())
     }
 

@@ -18,6 +18,7 @@ use crate::kernels::sift;
 use crate::narrow::{narrow, widen};
 
 const SAMPLE: usize = 1024;
+const SORTED_STRETCH_MIN: usize = 8;
 /// So many stay in a core's own cache.
 const COUNTERS_MAX: usize = 1 << 17;
 
@@ -55,7 +56,13 @@ pub trait Key: Clone + Debug + Default + Hash + Ord + Send + Serialize + Deseria
 }
 
 fn tally_by_sorting<K: Ord>(mut keys: Vec<K>) -> Vec<(K, u64)> {
-    keys.sort_unstable();
+    // The names in a sparse run ascend, and only a stable sort makes use of that.
+    let falls = keys.iter().tuple_windows().take(SAMPLE).filter(|(a, b)| a > b).count();
+    if falls * SORTED_STRETCH_MIN <= keys.len().min(SAMPLE) {
+        keys.sort()
+    } else {
+        keys.sort_unstable()
+    }
     keys.into_iter().dedup_with_count().map(|(count, key)| (key, count as u64)).collect()
 }
 
