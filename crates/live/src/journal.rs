@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::BytesMut;
-use tokio::time::{Instant, timeout};
+use futures::FutureExt;
+use tokio::time::{Instant, sleep, timeout};
 use xorcast_log::record::{self, Content};
 use xorcast_model::cbor;
 use xorcast_store::Disk;
@@ -20,6 +21,8 @@ const SOURCES_FILE: &str = "live/sources";
 const SPAN_S: i64 = 10;
 /// After a box's own note. The close's other writes go first, and a busy box syncs many at once.
 const SYNC_DELAY: Duration = Duration::from_secs(3);
+/// Neighbours list their files together, and each write wakes three threads. Their notes are never synced.
+const HEARSAY_DELAY: Duration = Duration::from_millis(500);
 const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// A file's name: a time by which all its notes have lapsed.
@@ -53,7 +56,11 @@ pub(crate) async fn read(disk: &dyn Disk, notes: &Notes) {
 pub(crate) async fn run(live: &Live) {
     let (mut unsynced, mut sync_at, mut tidied_at) = (BTreeSet::<String>::new(), None::<Instant>, Instant::now());
     loop {
-        _ = timeout(sync_at.map_or(IDLE_TIME_MAX, |at| at - Instant::now()), live.notes.news.notified()).await;
+        let hearsay = live.notes.hearsay.notified().then(|()| sleep(HEARSAY_DELAY));
+        let news = async {
+            tokio::select! { biased; () = live.notes.news.notified() => {} () = hearsay => {} }
+        };
+        _ = timeout(sync_at.map_or(IDLE_TIME_MAX, |at| at - Instant::now()), news).await;
         let (unwritten, mut by_file, mut own) =
             (live.notes.take_unwritten(), BTreeMap::<_, BytesMut>::new(), Vec::new());
         for (span, origin, encoded) in unwritten.notes {

@@ -59,6 +59,8 @@ pub(crate) struct Notes {
     kept: Mutex<Kept>,
     /// Rings when there is something to write.
     pub news: Notify,
+    /// Rings in its place for a neighbour's note, which may wait for others.
+    pub hearsay: Notify,
 }
 
 #[derive(Default)]
@@ -122,6 +124,10 @@ impl Offer {
 impl Notes {
     /// A new one was not read from any file of the journal.
     pub fn add(&self, encoded: Bytes, read_from: Option<Span>) {
+        self.add_ringing(encoded, read_from, &self.news);
+    }
+
+    fn add_ringing(&self, encoded: Bytes, read_from: Option<Span>, bell: &Notify) {
         let Ok(Note { table, stored_after, parts, lapses_unix_s, .. }) = cbor::decode(&encoded) else { return };
         let Some((_, File { node: origin, .. })) = parts.first() else { return };
         let (key, kept) = ((lapses_unix_s, Digest::of(&encoded)), &mut *self.kept.lock());
@@ -138,7 +144,7 @@ impl Notes {
         }
         if read_from.is_none() && kept.unwritten.len() < BYTES_MAX / OVERHEAD_BYTES {
             kept.unwritten.push(key);
-            self.news.notify_one();
+            bell.notify_one();
         }
     }
 
@@ -201,7 +207,7 @@ impl Listed {
 
 pub(crate) fn serve(live: &Live) {
     let hearer = live.clone();
-    live.link.on_spray(SPRAY, move |_, encoded| hearer.notes.add(encoded, None));
+    live.link.on_spray(SPRAY, move |_, encoded| hearer.notes.add_ringing(encoded, None, &hearer.notes.hearsay));
 }
 
 impl Live {

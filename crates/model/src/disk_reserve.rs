@@ -32,6 +32,10 @@ impl DiskReserve {
         self.log_bytes.store(bytes, Ordering::Relaxed);
     }
 
+    pub fn looks_at_the_disk(&self) -> bool {
+        self.folder.is_some()
+    }
+
     /// 0 once only the log's inodes are left. A disk that will not say is left to fail the write itself.
     pub fn free_bytes(&self) -> u64 {
         let Some(disk) = self.folder.as_ref().and_then(|it| rustix::fs::statvfs(&**it).ok()) else { return u64::MAX };

@@ -266,8 +266,9 @@ impl Shelf {
     }
 
     async fn write_within_reserve(&self, name: &str, content: Bytes, writing_bytes: u64) -> Result<(), Refusal> {
-        let free_bytes = self.disk.free_bytes().await?;
-        self.reserve.lock().admit_within(free_bytes, writing_bytes).map_err(|_| Refusal::DiskFull)?;
+        let reserve = self.reserve.lock().clone();
+        let free_bytes = if reserve.looks_at_the_disk() { u64::MAX } else { self.disk.free_bytes().await? };
+        reserve.admit_within(free_bytes, writing_bytes).map_err(|_| Refusal::DiskFull)?;
         let began = Instant::now();
         let written = self.disk.put(name, content).await.map_err(Refusal::from);
         self.state.lock().has_write_failed = written == Err(Refusal::DiskFailed);
