@@ -10,7 +10,7 @@ use xorcast_model::Digest;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 /// Stands for some objects, each as often as it is listed. It stays the same when repair moves one. The default has none.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Contents([u8; 16]);
 
 impl Contents {

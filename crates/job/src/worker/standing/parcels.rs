@@ -1,10 +1,10 @@
 //! The rows that this box keeps, by share and layer.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use xorcast_model::engine::Slots;
 use xorcast_model::{Blob, Digest, Scratch};
 use xxhash_rust::xxh3::xxh3_64;
@@ -93,7 +93,7 @@ pub struct Parcels {
 #[derive(Default)]
 struct Kept {
     /// Each with the count of updates when it was last used.
-    parcels: BTreeMap<Address, (Parcel, u64)>,
+    parcels: FxHashMap<Address, (Parcel, u64)>,
     updates: u64,
     bytes: usize,
 }
@@ -115,7 +115,10 @@ impl Parcels {
     pub fn get(&self, charter: CharterId, ShareId { crew, number }: ShareId, layer: Contents) -> Option<Rows> {
         let kept = self.kept.lock();
         let find = |share, part| kept.parcels.get(&(charter, crew, layer, share))?.0.part(part);
-        [find(None, number), find(Some(number), 0)].into_iter().flatten().max_by_key(Rows::are_here)
+        match find(None, number) {
+            Some(rows) if rows.are_here() => Some(rows),
+            gone => find(Some(number), 0).or(gone),
+        }
     }
 
     /// Ends an update that has used these layers.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
+use rustc_hash::FxHashMap;
 use xorcast_model::engine::{SLOTS, Slots, TokenRange};
 use xorcast_model::{Blob, Digest, JobError, NodeId, Scratch, SegmentId, wire};
 
@@ -39,7 +40,7 @@ pub async fn serve(worker: Arc<Shared>, delegate: NodeId, request: Update) -> Ou
 /// The rows that an update has in hand, whatever the cache does meanwhile.
 struct Hand<'a> {
     taker: Taker<'a>,
-    rows: BTreeMap<Contents, Rows>,
+    rows: FxHashMap<Contents, Rows>,
 }
 
 impl Hand<'_> {
@@ -139,8 +140,12 @@ struct Changes {
 }
 
 async fn changes(worker: &Shared, standing: &Standing, Update { input, before, .. }: &Update) -> Outcome<Changes> {
-    let ask = input.iter().map(|(&segment, &whole)| exchange::layering(worker, standing, segment, whole));
-    let now = BTreeMap::from_iter(input.keys().copied().zip(try_join_all(Vec::from_iter(ask)).await?));
+    let known = |(&segment, &whole)| Some((segment, standing.layerings.borrow().get(segment, whole)?));
+    let mut now = BTreeMap::from_iter(input.iter().filter_map(known));
+    let missed = Vec::from_iter(input.iter().filter(|it| !now.contains_key(it.0)).map(|(&at, &whole)| (at, whole)));
+    let ask = missed.iter().map(|&(segment, whole)| exchange::layering(worker, standing, segment, whole));
+    let asked = try_join_all(Vec::from_iter(ask)).await?;
+    now.extend(missed.into_iter().map(|it| it.0).zip(asked));
     let mut changes = Changes { are_known: true, ..Default::default() };
     for (&segment, layers) in &now {
         assert_eq!(layers.iter().copied().sum::<Contents>(), input[&segment], "the layers must add up to the pin");
