@@ -14,7 +14,7 @@ use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
-use xorcast_model::{NodeId, cbor, wire};
+use xorcast_model::{Grid, NodeId, cbor, wire};
 use xorcast_net::Class;
 use xorcast_store::Disk;
 
@@ -266,14 +266,13 @@ pub async fn secure(context: &Context, entry: LogId, is_input: bool) {
         let (grid, info) = (context.link.grid(), context.last_leader.borrow().clone());
         // Only a leader can vouch for its own entries, and a later leader's stand for this one.
         let entry = info.as_ref().map(|info| info.applied).filter(|it| it.leader_id > entry.leader_id).unwrap_or(entry);
-        let mut others =
-            Vec::from_iter(grid.nodes().filter(|it| info.as_ref().is_none_or(|info| !info.voters.contains(it))));
-        let is_optional = !is_input || !spare_witness::is_required(&grid, context.config.s, others.len());
-        others.retain(|&node| context.link.is_up(node));
-        others.sort_by_key(|&node| (grid.segment_of(node) != grid.segment_of(me), node < me, node));
+        let voters = info.map(|it| it.voters).unwrap_or_default();
+        let spare = grid.members.len() - voters.iter().filter(|it| grid.members.contains_key(it)).count();
+        let is_optional = !is_input || !spare_witness::is_required(&grid, context.config.s, spare);
+        let others = nearest_first(&grid, me).filter(|&it| !voters.contains(&it) && context.link.is_up(it));
         let (request, mut asked) = (Request::Witness { entry, jobs: Vec::new() }, FuturesUnordered::new());
         let limit = context.pace.stretch(if is_optional { OPTIONAL_WAIT_MAX } else { CALL_TIMEOUT });
-        let mut others = others.into_iter().take(s + 1);
+        let mut others = Vec::from_iter(others.take(s + 1)).into_iter();
         loop {
             asked.extend(others.next().map(|node| context.call_within::<()>(limit, node, Class::Control, &request)));
             match timeout(context.pace.heartbeat, asked.next()).await {
@@ -285,6 +284,15 @@ pub async fn secure(context: &Context, entry: LogId, is_input: bool) {
         }
         sleep(context.pace.heartbeat).await;
     }
+}
+
+/// Every file and receipt comes here, so it goes no further through the grid than it is read.
+fn nearest_first(grid: &Grid, me: NodeId) -> impl Iterator<Item = NodeId> {
+    let segment = grid.segment_of(me);
+    let (before, after): (Vec<_>, Vec<_>) =
+        segment.into_iter().flat_map(|it| grid.nodes_on(it)).partition(|&it| it < me);
+    let far = grid.members.range(me..).chain(grid.members.range(..me)).filter(move |it| Some(it.1.segment) != segment);
+    after.into_iter().chain(before).chain(far.map(|(&node, _)| node))
 }
 
 pub enum Way {

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::{Deref, DerefMut};
+use std::sync::OnceLock;
 
-use minicbor::{Decode, Encode};
+use minicbor::{Decode, Decoder, Encode};
 use serde::{Deserialize, Serialize};
 
 /// A box's number. It is never given to another box.
@@ -39,7 +41,90 @@ pub struct Member {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Grid {
     #[n(0)]
-    pub members: BTreeMap<NodeId, Member>,
+    pub members: Members,
+}
+
+/// A map that also finds a box's segment and a segment's boxes, without any search.
+#[derive(Clone, Default, Serialize, Deserialize, Encode)]
+#[serde(transparent)]
+#[cbor(transparent)]
+pub struct Members {
+    #[n(0)]
+    by_number: BTreeMap<NodeId, Member>,
+    #[serde(skip)]
+    #[cbor(skip)]
+    index: OnceLock<Index>,
+}
+
+#[derive(Clone, Default)]
+struct Index {
+    by_segment: BTreeMap<SegmentId, Vec<NodeId>>,
+    /// By a box's number.
+    segments: Vec<Option<SegmentId>>,
+}
+
+impl Members {
+    fn index(&self) -> &Index {
+        self.index.get_or_init(|| {
+            let mut index = Index::default();
+            for (&node, member) in self {
+                index.by_segment.entry(member.segment).or_default().push(node);
+                index.segments.resize(node.0.into(), None);
+                index.segments.push(Some(member.segment));
+            }
+            index
+        })
+    }
+}
+
+impl Deref for Members {
+    type Target = BTreeMap<NodeId, Member>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.by_number
+    }
+}
+
+impl DerefMut for Members {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        self.index.take();
+        &mut self.by_number
+    }
+}
+
+impl FromIterator<(NodeId, Member)> for Members {
+    fn from_iter<I: IntoIterator<Item = (NodeId, Member)>>(members: I) -> Self {
+        Self { by_number: members.into_iter().collect(), index: OnceLock::new() }
+    }
+}
+
+impl<'a> IntoIterator for &'a Members {
+    type Item = (&'a NodeId, &'a Member);
+    type IntoIter = std::collections::btree_map::Iter<'a, NodeId, Member>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.by_number.iter()
+    }
+}
+
+impl<'b, C> Decode<'b, C> for Members {
+    fn decode(decoder: &mut Decoder<'b>, context: &mut C) -> Result<Self, minicbor::decode::Error> {
+        Ok(Self { by_number: decoder.decode_with(context)?, index: OnceLock::new() })
+    }
+}
+
+impl PartialEq for Members {
+    fn eq(&self, other: &Self) -> bool {
+        self.by_number == other.by_number
+    }
+}
+
+impl Eq for Members {}
+
+impl fmt::Debug for Members {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.by_number.fmt(f)
+    }
 }
 
 impl Grid {
@@ -54,18 +139,15 @@ impl Grid {
     }
 
     pub fn segment_of(&self, node: NodeId) -> Option<SegmentId> {
-        self.members.get(&node).map(|member| member.segment)
+        *self.members.index().segments.get(usize::from(node.0))?
     }
 
     pub fn nodes_on(&self, segment: SegmentId) -> impl Iterator<Item = NodeId> + '_ {
-        self.members.iter().filter(move |(_, member)| member.segment == segment).map(|(&node, _)| node)
+        self.members.index().by_segment.get(&segment).into_iter().flatten().copied()
     }
 
     pub fn segments(&self) -> Vec<SegmentId> {
-        let mut segments: Vec<_> = self.members.values().map(|member| member.segment).collect();
-        segments.sort();
-        segments.dedup();
-        segments
+        self.members.index().by_segment.keys().copied().collect()
     }
 
     pub fn find(&self, name: &str) -> Option<NodeId> {
@@ -100,6 +182,17 @@ impl Grid {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn segments_follow_a_change_and_are_not_stored() {
+        let mut grid = Grid::uniform(2, 2);
+        assert_eq!(Vec::from_iter(grid.nodes_on(SegmentId(1))), [NodeId(2), NodeId(3)]);
+        assert_eq!(crate::cbor::encode(&grid), crate::cbor::encode(&(&*grid.members,)));
+        assert_eq!(crate::wire::encode(&grid), crate::wire::encode(&*grid.members));
+        grid.members.retain(|node, _| node.0 == 1);
+        assert_eq!([0, 1, 2].map(|it| grid.segment_of(NodeId(it))), [None, Some(SegmentId(0)), None]);
+        assert_eq!((grid.segments(), grid.nodes_on(SegmentId(1)).count()), (vec![SegmentId(0)], 0));
+    }
 
     #[test]
     fn numbers_become_names_except_in_quotes() {
