@@ -134,13 +134,30 @@ impl Files<'_> {
 
     /// Those with rows that a job would read now, each with its objects.
     pub fn listed_files(&self, table: &str, window: Window) -> Vec<(ListedFile, Vec<Object>)> {
-        let (Some(data), mut listed) = (self.data(table), Vec::new()) else { return Vec::new() };
+        self.listed_files_unless(table, window, |_, _| false).0
+    }
+
+    /// The same without the files of which every whole object `is_plain`. Of those it gives only the segments.
+    pub fn listed_files_unless(
+        &self,
+        table: &str,
+        window: Window,
+        is_plain: impl Fn(SegmentId, &Object) -> bool,
+    ) -> (Vec<(ListedFile, Vec<Object>)>, BTreeSet<SegmentId>) {
+        let (Some(data), mut listed, mut segments) = (self.data(table), Vec::new(), BTreeSet::new()) else {
+            return Default::default();
+        };
         for id in data.blocks_in([window], |_| true) {
             for file in data.shelf.files(id).iter() {
-                let parts = file.live_parts(&data.expiries).filter(|part| part.window == window && part.rows > 0);
-                listed.extend(parts.map(|part| (ListedFile::of(&part, file.blake3), part.file(file.blake3).objects)));
+                for part in file.live_parts(&data.expiries).filter(|part| part.window == window && part.rows > 0) {
+                    if part.wholes().map(|it| is_plain(part.head.segment, it)).min() == Some(true) {
+                        segments.insert(part.head.segment);
+                    } else {
+                        listed.push((ListedFile::of(&part, file.blake3), part.file(file.blake3).objects));
+                    }
+                }
             }
         }
-        listed
+        (listed, segments)
     }
 }

@@ -160,6 +160,11 @@ impl Arrivals {
         })
     }
 
+    /// As of the last [`Self::note`].
+    pub fn owing(&self, schedule: &str, window: Window) -> impl Iterator<Item = NodeId> + use<'_> {
+        self.flows.get(&(schedule.to_owned(), window)).into_iter().flat_map(|it| it.progress.owing.iter().copied())
+    }
+
     pub fn is_slow(&self, node: NodeId) -> bool {
         self.watches.get(&node).is_some_and(|(_, watch)| watch.is_finished())
     }

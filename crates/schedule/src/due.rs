@@ -281,8 +281,10 @@ impl Outlook<'_> {
         let is_given_up =
             |node| self.arrivals.is_slow(node) || (is_late && self.verdicts.reach.is_on_poor_segment(node));
         let is_in_grace = self.now_unix_ms < self.arrivals.grace_end_unix_ms(&of.schedule, window);
+        // The first is known already, and the second is a walk over all sources.
+        let owing = || self.owing_boxes(&query.tables, window, query.range.as_ref()).into_keys();
         (is_in_grace || self.arrivals.is_flowing(&of.name, window, |it| !self.verdicts.reach.is_on_poor_segment(it)))
-            && !self.owing_boxes(&query.tables, window, query.range.as_ref()).into_keys().all(is_given_up)
+            && !(self.arrivals.owing(&of.name, window).all(is_given_up) && owing().all(is_given_up))
     }
 
     fn reason(&self, closed: &ClosedWindow, query: &Query, gaps: &Gaps) -> Option<Reason> {

@@ -62,14 +62,27 @@ impl Verdicts {
     fn of_files(&self, state: &State, table: &str, window: Window) -> Portions {
         self.remembered((table.to_owned(), window, None), state.input().window(table, window).changed_at, || {
             let mut alike = BTreeMap::<_, Vec<_>>::new();
-            // A job fetches the others if it can, and then the next verdict has them.
-            let (files, missed) = self.manifests.read_at_once(state, |it| it.input().listed_files(table, window));
-            // Files that cannot be named can be left out only with their whole segment.
-            let mut least = BTreeMap::<_, Access>::new();
-            for manifest in &missed {
-                let own = least.entry(manifest.segment()).or_default();
-                *own = self.reach.access([&manifest.stored.object]).max(*own);
-            }
+            // Nearly all files are sound, and those are not copied.
+            let mut hindered = BTreeSet::new();
+            let ((files, sound), missed, least) = loop {
+                let is_sound =
+                    |segment, object: &_| !hindered.contains(&segment) && self.reach.is_plainly_sound(object);
+                // A job fetches the others if it can, and then the next verdict has them.
+                let (files, missed) =
+                    self.manifests.read_at_once(state, |it| it.input().listed_files_unless(table, window, is_sound));
+                // Files that cannot be named can be left out only with their whole segment.
+                let mut least = BTreeMap::<_, Access>::new();
+                for manifest in &missed {
+                    let own = least.entry(manifest.segment()).or_default();
+                    *own = self.reach.access([&manifest.stored.object]).max(*own);
+                }
+                let more = Vec::from_iter(files.1.iter().filter(|it| least.get(it) > Some(&Access::Sound)).copied());
+                if more.is_empty() {
+                    break (files, missed, least);
+                }
+                hindered.extend(more);
+            };
+            alike.extend(sound.into_iter().map(|segment| ((segment, Access::Sound), Vec::new())));
             alike.extend(least.iter().map(|(&segment, &access)| ((segment, access), Vec::new())));
             for (file, objects) in files {
                 let access = self.reach.access(&objects).max(least.get(&file.segment).copied().unwrap_or_default());

@@ -11,7 +11,7 @@ const NAMED_MAX: usize = 12;
 /// Times are in milliseconds from the close.
 #[derive(Default)]
 pub(crate) struct Progress {
-    owing: BTreeSet<NodeId>,
+    pub owing: BTreeSet<NodeId>,
     at_ms: i64,
     /// At the first look, and whenever the number has halved.
     counts: Vec<(usize, i64)>,

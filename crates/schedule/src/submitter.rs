@@ -20,6 +20,8 @@ use crate::pages::Pages;
 
 /// The log changes with every file, and a look at a day's windows takes a millisecond or two. Long chains take longer.
 const LOOK_INTERVAL_MIN: Duration = Duration::from_millis(25);
+/// Around a close a change is looked at sooner, once the last look has had a rest of so many times its length.
+const RESTS_PER_LOOK: u32 = 4;
 /// For the end of a delay, and a change in health. Around a close there is no such pause.
 const LOOK_INTERVAL_MAX: Duration = Duration::from_millis(75);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -39,7 +41,7 @@ pub(crate) async fn run(scheduler: &Scheduler, mut lead: Leadership) {
     let began = Instant::now();
     loop {
         let has_schedules = lead.state(|state| !state.schedules().is_empty());
-        let mut is_closing = false;
+        let (mut is_closing, looked_at) = (false, Instant::now());
         if has_schedules && let Some(now_unix_ms) = scheduler.host.grid_unix_ms().await {
             memory.arrivals.led_since_unix_ms = Some(now_unix_ms - began.elapsed().as_millis() as i64);
             submit_due(scheduler, &lead, &mut refused, &mut memory, now_unix_ms).await;
@@ -47,24 +49,25 @@ pub(crate) async fn run(scheduler: &Scheduler, mut lead: Leadership) {
                 state.ranked_schedules().iter().any(|it| nearness(state, it, now_unix_ms) == Nearness::Closing)
             });
         }
-        sleep(LOOK_INTERVAL_MIN).await;
-        if !is_closing {
-            _ = timeout(if has_schedules { LOOK_INTERVAL_MAX } else { IDLE_INTERVAL }, lead.changed()).await;
-        }
+        let rest =
+            if is_closing { LOOK_INTERVAL_MIN.min(looked_at.elapsed() * RESTS_PER_LOOK) } else { LOOK_INTERVAL_MIN };
+        let usual = if has_schedules { LOOK_INTERVAL_MAX } else { IDLE_INTERVAL };
+        sleep(rest).await;
+        _ = timeout(if is_closing { LOOK_INTERVAL_MIN - rest } else { usual }, lead.changed()).await;
     }
 }
 
 /// It may compare thousands of results or walk a window's files, and the log must not wait for that.
 async fn look<T: Send + 'static>(
     scheduler: &Scheduler,
-    lead: &Leadership,
+    (lead, mut state): (&Leadership, State),
     memory: &mut Memory,
     now_unix_ms: i64,
     read: fn(Outlook) -> T,
 ) -> T {
     let (grid, health, faults_max) =
         (scheduler.link.grid(), scheduler.link.health().borrow().clone(), scheduler.faults_max);
-    let (mut state, own) = (lead.state(State::clone), std::mem::take(memory));
+    let own = std::mem::take(memory);
     let work = move || {
         let (Memory { arrivals, verdicts, pages }, grid, down) = (&own, &grid, &health.down);
         let outlook =
@@ -103,9 +106,12 @@ async fn submit_due(
     refused.retain(|_, at| at.elapsed() < RETRY_DELAY);
     let reach = || scheduler.lookout.reach(scheduler.host.least_faults_max());
     memory.verdicts.note(reach(), now_unix_ms);
-    let awaited = look(scheduler, lead, memory, now_unix_ms, |outlook| outlook.awaited()).await;
+    let latest = || (lead, lead.state(State::clone));
+    // The second look goes by what the first has found.
+    let first = latest();
+    let awaited = look(scheduler, first.clone(), memory, now_unix_ms, |outlook| outlook.awaited()).await;
     memory.arrivals.note(&awaited, &scheduler.link, scheduler.faults_max, now_unix_ms);
-    let (mut orders, alarm) = look(scheduler, lead, memory, now_unix_ms, |it| (it.orders(), it.alarm())).await;
+    let (mut orders, alarm) = look(scheduler, first, memory, now_unix_ms, |it| (it.orders(), it.alarm())).await;
     alarm.into_iter().for_each(|alarm| scheduler.lookout.raise(alarm));
     // To a leader that is cut off, sound files seem lost. What it proposed then would commit once it is back.
     // And a file may have been stored anew since it was judged.
@@ -115,14 +121,14 @@ async fn submit_due(
         if !is_confirmed || scheduler.lookout.may_be_cut_off(lead) {
             return;
         }
-        orders = look(scheduler, lead, memory, now_unix_ms, |outlook| outlook.orders()).await;
+        orders = look(scheduler, latest(), memory, now_unix_ms, |outlook| outlook.orders()).await;
     }
     let mut has_new_sources = false;
     for table in tables_read(&orders, refused) {
         has_new_sources |= scheduler.host.call_the_roll(lead, table).await;
     }
     if has_new_sources {
-        orders = look(scheduler, lead, memory, now_unix_ms, |outlook| outlook.orders()).await;
+        orders = look(scheduler, latest(), memory, now_unix_ms, |outlook| outlook.orders()).await;
     }
     let Orders { commands, behind } = orders;
     scheduler.lookout.note_behind(behind);

@@ -85,6 +85,14 @@ impl Reach {
         objects.into_iter().map(|object| self.access_to(object)).max().unwrap_or_default()
     }
 
+    /// Then any excerpt of it is sound too.
+    pub(crate) fn is_plainly_sound(&self, whole: &Object) -> bool {
+        let is_in_doubt = |node| {
+            self.down.contains(&node) || self.grid.segment_of(node).is_none_or(|it| self.findings.poor.contains(&it))
+        };
+        !self.findings.unreadable.contains_key(&whole.id) && margin(whole, is_in_doubt) >= 0
+    }
+
     fn access_to(&self, object: &Object) -> Access {
         let lacking = self.findings.unreadable.get(&object.id);
         // A box that has left the grid is not among those that are down. Those of a poor segment seem to come and go.
