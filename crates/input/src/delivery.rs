@@ -7,6 +7,7 @@ use crate::arrival::Arrival;
 use crate::file::{FileFacts, Progress, packed_copy_of};
 use crate::first_reading::Novelty;
 use crate::listing::{Head, Part};
+use crate::persistent::Shared;
 use crate::recovery::check_seen;
 use crate::shelf::{Place, hint_of_bytes};
 use crate::table::TableData;
@@ -232,7 +233,7 @@ impl TableData {
     /// Once one file with this content is known to be shared, so are all others that have rows.
     fn look_for_equals(&mut self, place: Place, digests: impl Iterator<Item = Digest>, rules: Rules, now: Position) {
         for digest in digests {
-            let is_equal = |file: &FileFacts| file.digests().contains(&digest);
+            let is_equal = |file: &Shared<FileFacts>| file.digests().contains(&digest);
             'blocks: for id in Vec::from_iter(self.shelf.blocks_with(hint_of_bytes(digest)).map(|(id, _)| id)) {
                 self.shelf.open(id);
                 let equals = Vec::from_iter(self.shelf.files(id).iter().positions(is_equal).map(|it| Place(id, it)));

@@ -285,6 +285,15 @@ impl FileFacts {
         )
     }
 
+    /// A list takes room for four at its first, and most stay at one.
+    pub fn shrink_to_fit(&mut self) {
+        self.listings.shrink_to_fit();
+        self.listings.iter_mut().for_each(Listing::shrink_to_fit);
+        self.names.shrink_to_fit();
+        self.claims.shrink_to_fit();
+        self.claims.iter_mut().for_each(|it| it.names.shrink_to_fit());
+    }
+
     /// Drops what has lapsed with its window or its table. A window's expiry does not visit every file that it concerns.
     pub fn catch_up(&mut self, table: TableId, expiries: &Expiries) {
         if self.table != table {

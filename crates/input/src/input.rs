@@ -8,6 +8,7 @@ use xorcast_model::wire::Malformed;
 use xorcast_model::{NodeId, Window};
 
 use crate::persistent::{self, Shared};
+use crate::shelf::LOOSE_BYTES_MAX;
 use crate::source::Standing;
 use crate::table::TableData;
 use crate::window::{Expiries, Expiry};
@@ -89,7 +90,19 @@ impl Input {
     pub(crate) fn settle(&mut self, now: Position) -> Touched {
         let open = self.names_where(|data| !data.touched.is_empty() || !data.shelf.is_settled());
         let settled = open.into_iter().map(|name| (self.tables[&name].settle(now), name));
-        settled.filter(|(windows, _)| !windows.is_empty()).map(|(windows, name)| (name, windows)).collect()
+        let touched =
+            settled.filter(|(windows, _)| !windows.is_empty()).map(|(windows, name)| (name, windows)).collect();
+        self.limit_loose_blocks();
+        touched
+    }
+
+    /// The table that has most gives way.
+    fn limit_loose_blocks(&mut self) {
+        let sizes = || self.tables.iter().map(|(name, data)| (data.shelf.loose_bytes(), name));
+        let excess = sizes().map(|it| it.0).sum::<usize>().saturating_sub(LOOSE_BYTES_MAX);
+        if let Some((bytes, name)) = sizes().max().filter(|_| excess > 0).map(|(bytes, name)| (bytes, name.clone())) {
+            self.tables[&name].shelf.tighten_to(bytes.saturating_sub(excess));
+        }
     }
 
     pub(crate) fn names_where(&self, is_meant: impl Fn(&TableData) -> bool) -> Vec<String> {
@@ -216,6 +229,7 @@ impl TableData {
         }
         self.expire(&self.windows.keys().copied().collect(), FILES_OF_DROPPED_TABLE_MAX, rules, now);
         self.settle(now);
+        self.shelf.tighten_to(0);
         let windows = self.expiries.0.keys().filter(|_| !self.losses.is_empty());
         let digests = windows.map(|&window| ((self.table.created_at, window), (now, self.content(window).digest)));
         let former_digests = OrdMap::from_iter(digests).union(self.former_digests.clone());

@@ -177,6 +177,11 @@ impl Listing {
         self.slices.0.push(Slice { object, excerpt: slice.excerpt.filter(|_| whole.is_some()), ..slice });
     }
 
+    pub fn shrink_to_fit(&mut self) {
+        self.objects.shrink_to_fit();
+        self.slices.0.shrink_to_fit();
+    }
+
     pub fn is_empty(&self) -> bool {
         self.slices.0.is_empty()
     }

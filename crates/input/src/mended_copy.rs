@@ -48,7 +48,9 @@ impl TableData {
         let content = delivery.unpacked.unwrap_or(delivery.sha256);
         let is_equal = |file: &FileFacts| file.sha256 == delivery.sha256 || file.content() == content;
         let blocks = [delivery.sha256, content].into_iter().flat_map(|it| self.shelf.blocks_with(hint_of_bytes(it)));
-        let equals = self.files_in(blocks.map(|(id, _)| id).unique().take(HOLDERS_SEARCHED_MAX));
+        let blocks = blocks.map(|(id, _)| id).unique().take(HOLDERS_SEARCHED_MAX);
+        // Every new file comes here, and few blocks have a refused one.
+        let equals = self.files_in(blocks.filter(|&id| self.shelf.files(id).iter().any(|it| it.rejection.is_some())));
         let refused = equals.map(|(_, file)| file).filter(|file| is_equal(file) && file.rejection.is_some());
         let copies = refused.flat_map(|refused| {
             let may_have_mended = |holder: &Source| {

@@ -61,6 +61,21 @@ impl<T: Cbor> Shared<T> {
     pub fn new(value: T) -> Self {
         Self(Arc::new(value))
     }
+
+    pub fn into_inner(self) -> T
+    where
+        T: Clone,
+    {
+        Arc::unwrap_or_clone(self.0)
+    }
+
+    pub fn is_shared_with(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    pub fn if_unshared(&mut self) -> Option<&mut T> {
+        Arc::get_mut(&mut self.0)
+    }
 }
 
 impl<T: Cbor> Deref for Shared<T> {

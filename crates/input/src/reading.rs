@@ -82,7 +82,8 @@ impl TableData {
     }
 
     fn segments(&self, windows: &BTreeSet<Window>) -> impl Iterator<Item = (&SegmentId, &SegmentPart)> {
-        windows.iter().filter_map(|window| self.windows.get(window)).flat_map(|facts| &facts.segments)
+        let kept = windows.iter().filter_map(|window| self.windows.get(window));
+        kept.flat_map(|facts| &facts.segments).map(|(segment, part)| (segment, &**part))
     }
 
     /// A segment that is left out may be dark, and its manifests out of reach.

@@ -274,8 +274,8 @@ impl Input {
             let mut by_segment = BTreeMap::<_, Vec<_>>::new();
             for id in quiet.sorted() {
                 let files = data.shelf.files(id);
-                let segment = files.iter().flat_map(FileFacts::parts).next().map(|part| part.head.segment);
-                if files.iter().all(may_be_sealed) {
+                let segment = files.iter().flat_map(|it| it.parts()).next().map(|part| part.head.segment);
+                if files.iter().all(|it| may_be_sealed(it)) {
                     by_segment.entry(segment.unwrap_or_default()).or_default().push(id);
                 }
             }

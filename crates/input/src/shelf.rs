@@ -1,28 +1,32 @@
 //! Keeps the facts of a table's files in little room, and finds them.
 //!
 //! A day of a large grid is over half a million files. A source's files of one window have nearly the same names and
-//! keepers, so a few of them are compressed together as a block. A command unpacks only the blocks that it needs.
+//! keepers, so a few of them are compressed together as a block. A command unpacks only the blocks that it needs,
+//! and the newest stay [loose].
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use imbl::{OrdMap, OrdSet};
+use itertools::Itertools;
 use minicbor::{Decode, Encode};
 use xorcast_model::wire::Malformed;
-use xorcast_model::{Digest, ObjectId, Window, cbor};
+use xorcast_model::{Digest, ObjectId, Window};
 
+pub(crate) use self::block::Block;
+use self::block::BlockFiles;
+pub(crate) use self::loose::LOOSE_BYTES_MAX;
+use self::loose::Loose;
 use crate::file::FileFacts;
 use crate::fingerprints::Fingerprints;
 use crate::persistent::{self, Shared};
 use crate::{Manifest, Position, Source};
 
+mod block;
+mod loose;
 mod sealed;
 mod transplant;
 
-const BLOCK_FILES_MAX: usize = 16;
-/// A long history must not slow down the files that follow it.
-const BLOCK_BYTES_MAX: usize = 8 << 10;
 const OPEN_BLOCKS_MAX: usize = 256;
 
 pub(crate) type BlockId = u32;
@@ -68,54 +72,19 @@ pub(crate) struct Shelf {
 
     #[cbor(skip)]
     changed: BTreeSet<BlockId>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
-pub(crate) struct Block {
-    #[n(0)]
-    pub holder: Source,
-    #[n(1)]
-    pub files: u32,
-    /// How many kept windows have it among theirs.
-    #[n(2)]
-    pub windows: u32,
-    #[n(3)]
-    pub changed_at: Position,
-    #[cbor(n(4), with = "cbor::shared")]
-    packed: Bytes,
-    /// Then it stands for all of that manifest's blocks, and has no holder and no bytes.
-    #[n(5)]
-    pub manifest: Option<Position>,
-}
-
-impl Block {
-    /// It is here, and of a kept window.
-    pub fn is_in_use(&self) -> bool {
-        self.manifest.is_none() && self.windows > 0
-    }
-
-    pub fn check(&self) -> Result<(), Malformed> {
-        cbor::decode_compressed::<Vec<FileFacts>>(&self.packed).map(drop)
-    }
-
-    pub fn unpack(&self) -> Vec<FileFacts> {
-        cbor::decode_compressed(&self.packed).expect("it was packed here, or checked")
-    }
-
-    pub fn pack(&mut self, files: &[FileFacts]) {
-        // A compressor leaves room for the worst case, which would stay allocated.
-        self.packed = Bytes::copy_from_slice(&cbor::encode_compressed(files));
-    }
+    #[cbor(skip)]
+    loose: Loose,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
 struct OpenBlock {
-    files: Vec<FileFacts>,
+    files: BlockFiles,
     /// What the indexes have of it, once it may have changed.
     indexed: Option<Keys>,
 }
 
-type Keys = (BTreeSet<u32>, BTreeSet<[u32; 2]>);
+/// Sorted, and each once.
+type Keys = (Vec<u32>, Vec<[u32; 2]>);
 
 pub(crate) fn hint_of_bytes(digest: Digest) -> Hint {
     xxhash_rust::xxh3::xxh3_64(&digest.0)
@@ -134,31 +103,36 @@ fn hash_of(ObjectId(id): ObjectId) -> u64 {
     xxhash_rust::xxh3::xxh3_64(&id.to_le_bytes())
 }
 
-fn hints_of(files: &[FileFacts]) -> impl Iterator<Item = Hint> {
+fn hints_of(files: &[Shared<FileFacts>]) -> impl Iterator<Item = Hint> {
     let pushed =
         files.iter().flat_map(|file| &file.listings).filter(|it| !it.head.is_by_time).flat_map(|it| it.parts());
     let pushed = pushed.map(|part| hint_of_push(part.window, &part.head.name));
-    files.iter().flat_map(FileFacts::digests).map(hint_of_bytes).chain(pushed)
+    files.iter().flat_map(|it| it.digests()).map(hint_of_bytes).chain(pushed)
 }
 
-fn objects_of(files: &[FileFacts]) -> impl Iterator<Item = ObjectId> {
+fn objects_of(files: &[Shared<FileFacts>]) -> impl Iterator<Item = ObjectId> {
     files.iter().flat_map(|file| &file.listings).flat_map(|it| &it.objects).map(|object| object.id)
 }
 
-fn keys_of(files: &[FileFacts]) -> Keys {
-    (hints_of(files).map(|hint| hint as u32).collect(), objects_of(files).map(halves).collect())
+fn keys_of(files: &[Shared<FileFacts>]) -> Keys {
+    let hints = hints_of(files).map(|hint| hint as u32).sorted_unstable().dedup();
+    (hints.collect(), objects_of(files).map(halves).sorted_unstable().dedup().collect())
 }
 
-fn reindex<K: Ord + Copy>(index: &mut OrdSet<(K, BlockId)>, id: BlockId, old: &BTreeSet<K>, new: &BTreeSet<K>) {
-    old.difference(new).for_each(|&key| _ = index.remove(&(key, id)));
-    index.extend(new.difference(old).map(|&key| (key, id)));
+fn difference<'a, K: Ord>(keys: &'a [K], others: &'a [K]) -> impl Iterator<Item = &'a K> {
+    keys.iter().filter(|key| others.binary_search(key).is_err())
+}
+
+fn reindex<K: Ord + Copy>(index: &mut OrdSet<(K, BlockId)>, id: BlockId, old: &[K], new: &[K]) {
+    difference(old, new).for_each(|&key| _ = index.remove(&(key, id)));
+    index.extend(difference(new, old).map(|&key| (key, id)));
 }
 
 impl Shelf {
-    pub fn files(&self, id: BlockId) -> Cow<'_, [FileFacts]> {
+    pub fn files(&self, id: BlockId) -> Cow<'_, [Shared<FileFacts>]> {
         match self.open.get(&id) {
             Some(open) => Cow::Borrowed(&open.files),
-            None => Cow::Owned(self.blocks[&id].unpack()),
+            None => self.blocks[&id].files(),
         }
     }
 
@@ -230,7 +204,7 @@ impl Shelf {
         }
     }
 
-    pub fn files_mut(&mut self, id: BlockId) -> &mut Vec<FileFacts> {
+    pub fn files_mut(&mut self, id: BlockId) -> &mut BlockFiles {
         self.open(id);
         let OpenBlock { files, indexed } = self.open.entry(id).or_default();
         indexed.get_or_insert_with(|| keys_of(files));
@@ -240,22 +214,21 @@ impl Shelf {
     /// Puts a new file beside its holder's others of that window.
     pub fn add(&mut self, window: Window, file: FileFacts) -> Place {
         let key = (window, file.source.holder());
-        let has_room = |it: &Block| (it.files as usize) < BLOCK_FILES_MAX && it.packed.len() < BLOCK_BYTES_MAX;
         let id = self
             .begun
             .get(&key)
             .and_then(|ids| ids.last().copied())
-            .filter(|id| self.blocks.get(id).is_some_and(has_room));
+            .filter(|id| self.blocks.get(id).is_some_and(Block::has_room));
         let id = id.unwrap_or_else(|| {
             self.next_id = self.next_id.wrapping_add(1);
-            self.blocks.insert(self.next_id, Block { holder: key.1.clone(), ..Block::default() });
+            self.blocks.insert(self.next_id, Block::of(key.1.clone()));
             self.open.insert(self.next_id, OpenBlock::default());
             self.begun.entry(key).or_default().push(self.next_id);
             self.next_id
         });
         self.blocks[&id].files += 1;
         let files = self.files_mut(id);
-        files.push(file);
+        files.push(Shared::new(file));
         Place(id, files.len() - 1)
     }
 
@@ -275,10 +248,10 @@ impl Shelf {
         Vec::from_iter(own.map(|(key, _)| key.clone())).iter().for_each(|key| _ = self.begun.remove(key));
     }
 
-    pub fn remove(&mut self, id: BlockId) -> Vec<FileFacts> {
+    pub fn remove(&mut self, id: BlockId) -> BlockFiles {
         let files = std::mem::take(self.files_mut(id));
         self.pack();
-        self.blocks.remove(&id);
+        self.drop_block(id);
         self.changed.remove(&id);
         files
     }
@@ -290,10 +263,10 @@ impl Shelf {
             reindex(&mut self.hints, id, &old.0, &new.0);
             let is_shared = |&&key: &&[u32; 2]| self.objects.range((key, 0)..=(key, BlockId::MAX)).any(|it| it.1 != id);
             let [added, removed] =
-                [new.1.difference(&old.1), old.1.difference(&new.1)].map(|it| it.filter(is_shared).count());
+                [difference(&new.1, &old.1), difference(&old.1, &new.1)].map(|it| it.filter(is_shared).count());
             self.repeated_objects = (self.repeated_objects + added).saturating_sub(removed);
             reindex(&mut self.objects, id, &old.1, &new.1);
-            self.blocks[&id].pack(&files);
+            self.fill(id, files);
             self.changed.insert(id);
         }
     }

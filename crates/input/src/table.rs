@@ -230,17 +230,19 @@ impl TableData {
     }
 
     pub fn file_at(&self, Place(id, index): Place) -> FileFacts {
-        let mut file = self.shelf.files(id)[index].clone();
+        let mut file = FileFacts::clone(&self.shelf.files(id)[index]);
         file.catch_up(self.table.created_at, &self.expiries);
         file
     }
 
     pub fn files_in(&self, blocks: impl IntoIterator<Item = BlockId>) -> impl Iterator<Item = (Place, FileFacts)> {
         blocks.into_iter().flat_map(move |id| {
-            self.shelf.files(id).into_owned().into_iter().enumerate().map(move |(index, mut file)| {
-                file.catch_up(self.table.created_at, &self.expiries);
-                (Place(id, index), file)
-            })
+            self.shelf.files(id).into_owned().into_iter().map(Shared::into_inner).enumerate().map(
+                move |(index, mut file)| {
+                    file.catch_up(self.table.created_at, &self.expiries);
+                    (Place(id, index), file)
+                },
+            )
         })
     }
 
@@ -258,7 +260,7 @@ impl TableData {
 
     /// Changes a file's facts, and every sum by as much as that changes their effects.
     pub fn edit<T>(&mut self, Place(id, index): Place, change: impl FnOnce(&mut FileFacts, &Expiries) -> T) -> T {
-        let file = &mut self.shelf.files_mut(id)[index];
+        let file = &mut *self.shelf.files_mut(id)[index];
         file.catch_up(self.table.created_at, &self.expiries);
         let (old, old_source, old_progress) = (file.clone(), file.source.clone(), file.progress);
         let old_likenesses = file.likenesses().into_iter().chain(file.row_digest);
@@ -315,15 +317,17 @@ impl TableData {
             Effect::Removal(removal) => {
                 count(&mut self.losses.entry(window).or_default().removals, removal, 1, is_added)
             }
-            Effect::Note(source, note) => count(&mut self.window_mut(window).notes, (source, note), 1, is_added),
+            Effect::Note(source, note) => self.window_mut(window).count_note((source, note), is_added),
         }
     }
 
     fn mention(&mut self, window: Window, block: BlockId, is_visited: bool) {
         let blocks = &mut self.window_mut(window).blocks;
-        let is_new = !blocks.contains_key(&block);
-        *blocks.entry(block).or_default() |= is_visited;
-        if is_new {
+        let before = blocks.get(&block).copied();
+        if before < Some(is_visited) {
+            blocks.insert(block, is_visited);
+        }
+        if before.is_none() {
             self.shelf.blocks[&block].windows += 1;
             self.spent.remove(&block);
         }

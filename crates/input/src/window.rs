@@ -8,11 +8,12 @@ use xorcast_model::{Digest, NodeId, SegmentId, Window};
 
 use crate::effect::Note;
 use crate::listing::Part;
+use crate::persistent::Shared;
 use crate::shelf::BlockId;
 use crate::vouchers::Vouchers;
 use crate::{Content, Position, Source, persistent, was_recovered_between};
 
-/// A window that is kept. All of this goes when it expires.
+/// A window that is kept. All of this goes when it expires. A copy shares all that grows with the sources.
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
 pub(crate) struct WindowFacts {
     #[n(0)]
@@ -34,12 +35,12 @@ pub(crate) struct WindowFacts {
 
     /// The rest are sums over files.
     #[n(6)]
-    pub segments: BTreeMap<SegmentId, SegmentPart>,
-    #[n(7)]
-    pub notes: BTreeMap<(Source, Note), u64>,
+    pub segments: BTreeMap<SegmentId, Shared<SegmentPart>>,
+    #[cbor(n(7), with = "persistent::map")]
+    pub notes: OrdMap<(Source, Note), u64>,
     /// Where its files are, and whether to visit those when it expires.
-    #[n(8)]
-    pub blocks: BTreeMap<BlockId, bool>,
+    #[cbor(n(8), with = "persistent::map")]
+    pub blocks: OrdMap<BlockId, bool>,
     /// A load has rows of it.
     #[n(9)]
     pub is_loaded: bool,
@@ -108,6 +109,15 @@ pub(crate) struct SegmentPart {
 }
 
 impl WindowFacts {
+    pub fn count_note(&mut self, key: (Source, Note), is_added: bool) {
+        match self.notes.get(&key).unwrap_or(&0).wrapping_add_signed(if is_added { 1 } else { -1 }) {
+            // An emptied map would keep a node.
+            0 if self.notes.len() == 1 && self.notes.contains_key(&key) => self.notes = OrdMap::new(),
+            0 => _ = self.notes.remove(&key),
+            count => _ = self.notes.insert(key, count),
+        }
+    }
+
     pub fn stored(&self) -> Content {
         self.segments.values().map(|part| part.content).sum()
     }

@@ -22,7 +22,7 @@ impl Shelf {
         manifest.objects = objects.len() as u32;
         self.sealed_hints.add(manifest.id, BTreeSet::from_iter(hints_of(&files)));
         self.sealed_objects.add(manifest.id, objects.into_iter().map(hash_of));
-        self.blocks.insert(manifest.block, Block { files: files.len() as u32, windows, ..Block::default() });
+        self.blocks.insert(manifest.block, Block::sealed(files.len() as u32, windows));
         self.put_head(manifest.id, manifest);
     }
 
@@ -58,7 +58,7 @@ impl Shelf {
         if let Some(window) = begun_in {
             self.begun.entry((window, block.holder.clone())).or_default().insert(0, id);
         }
-        self.open.insert(id, OpenBlock { files: block.unpack(), indexed: Some(Keys::default()) });
+        self.open.insert(id, OpenBlock { files: block.files().into_owned(), indexed: Some(Keys::default()) });
         self.blocks.insert(id, block);
     }
 

@@ -7,6 +7,7 @@ use crate::Transplant;
 
 impl Shelf {
     pub fn transplant(&mut self, to: &Transplant) {
+        self.tighten_to(0);
         for id in Vec::from_iter(self.blocks.keys().copied()) {
             self.files_mut(id).iter_mut().for_each(|file| to.file(file));
             let holder = &mut self.blocks[&id].holder;
