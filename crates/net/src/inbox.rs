@@ -17,20 +17,23 @@ const FRAMES_MAX: usize = 2900;
 /// The room that a longer backlog took is given back once it has been worked off.
 pub const IDLE_ROOM_FRAMES: usize = 128;
 
+/// With the time when it reached this box.
+type Arrived = (Bytes, Time);
+
 #[derive(Default)]
 pub struct Inbox {
     /// It goes first, and a flood of the others leaves it room.
-    consensus: VecDeque<Bytes>,
+    consensus: VecDeque<Arrived>,
     /// Each with its place among all arrivals.
-    control: VecDeque<(u64, Bytes)>,
-    bulk: VecDeque<(u64, Time, Bytes)>,
+    control: VecDeque<(u64, Arrived)>,
+    bulk: VecDeque<(u64, Time, Arrived)>,
     arrivals: u64,
 }
 
 impl Inbox {
-    pub fn push(&mut self, now: Time, datagram: Bytes) {
+    pub fn push(&mut self, now: Time, datagram: Arrived) {
         self.arrivals += 1;
-        match Header::read(&datagram).map(|(header, _)| header.class) {
+        match Header::read(&datagram.0).map(|(header, _)| header.class) {
             Some(Class::Consensus) if self.consensus.len() < FRAMES_MAX => self.consensus.push_back(datagram),
             Some(Class::Control) if self.control.len() < FRAMES_MAX => {
                 self.control.push_back((self.arrivals, datagram))
@@ -41,7 +44,7 @@ impl Inbox {
         }
     }
 
-    pub fn pop(&mut self, now: Time) -> Option<Bytes> {
+    pub fn pop(&mut self, now: Time) -> Option<Arrived> {
         if self.is_empty() {
             self.consensus.shrink_to(IDLE_ROOM_FRAMES);
             self.control.shrink_to(IDLE_ROOM_FRAMES);
@@ -83,7 +86,7 @@ mod tests {
                 introduction: None,
             }
             .write(&mut bytes);
-            Bytes::from(bytes)
+            (Bytes::from(bytes), Time::ZERO)
         };
         let (bulk, control, mut inbox) = (datagram(Class::Coded), datagram(Class::Control), Inbox::default());
         for (now, expected) in [(Time::ZERO, [&bulk, &control]), (BULK_WAIT_MAX, [&control, &bulk])] {

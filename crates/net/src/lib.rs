@@ -7,6 +7,7 @@ mod absences;
 mod channel;
 mod cohort;
 mod config;
+mod doze;
 mod driver;
 mod emulator;
 mod hedges;
@@ -26,6 +27,7 @@ mod stragglers;
 mod survey;
 mod types;
 mod urgency;
+mod watched;
 
 pub use absences::ABSENCE_MIN;
 pub use cohort::{Cohort, Tolerance};

@@ -14,10 +14,11 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 use xorcast_model::NodeId;
 
-use crate::driver::Driver;
+use crate::doze::Doze;
+use crate::driver::{Driver, Received};
 use crate::inbox::{IDLE_ROOM_FRAMES, Inbox};
 use crate::own_stalls::OwnStalls;
-use crate::protocol::{Endpoint, Event, Header, Identity, RequestId, Ticket, Topology};
+use crate::protocol::{Endpoint, Event, Header, Identity, RequestId, Ticket, Time, Topology};
 use crate::{CallError, ConfigError, Health, KeyRing, MESSAGE_BYTES_MAX, Service, Urgency};
 
 /// How many datagrams are opened before the driver is read again.
@@ -131,7 +132,7 @@ impl Shared {
         let _on_exit = ShutDownOnDrop(self.clone());
         let cycle = async {
             let (mut arrived, mut inbox, mut is_swamped) = (Vec::new(), Inbox::default(), false);
-
+            let (mut doze, mut read_at) = (Doze::default(), Time::ZERO);
             let mut alarm = std::pin::pin!(sleep_until(self.started));
             loop {
                 tokio::select! { biased;
@@ -145,10 +146,15 @@ impl Shared {
                     stalls.lock().note(alarm.deadline(), self.started + now);
                 }
                 // It holds until the frames that came with the flood have been opened.
-                is_swamped = is_swamped && !inbox.is_empty() || may_have_filled_multicast_socket(&arrived);
-                arrived.drain(..).for_each(|datagram| inbox.push(now, datagram));
+                is_swamped = is_swamped && !inbox.is_empty() || may_have_filled(driver.room_frames(), &arrived);
+                let could_have_waited = arrived.iter().filter(|it| Header::may_wait(&it.datagram)).count();
+                // The stamps are by the wall clock, which may be set at any time.
+                let unread_since = std::mem::replace(&mut read_at, now);
+                for Received { datagram, waited } in arrived.drain(..) {
+                    inbox.push(now, (datagram, now.saturating_sub(waited).max(unread_since)));
+                }
                 arrived.shrink_to(IDLE_ROOM_FRAMES);
-                let output = {
+                let (output, room) = {
                     let mut endpoint = self.endpoint();
                     endpoint.advance(now);
                     self.inputs.1.lock().try_iter().for_each(|input| input(&mut endpoint));
@@ -156,14 +162,19 @@ impl Shared {
                         endpoint.note_swamped();
                     }
                     let batch = std::iter::from_fn(|| inbox.pop(now)).take(BATCH_FRAMES_MAX);
-                    batch.for_each(|datagram| endpoint.handle_datagram(&datagram));
-                    endpoint.poll()
+                    batch.for_each(|(datagram, arrived_at)| endpoint.handle_datagram(&datagram, arrived_at));
+                    (endpoint.poll(), endpoint.airtime(driver.room_frames()))
                 };
                 if !inbox.is_empty() {
                     self.wake.notify_one();
                 }
 
-                alarm.as_mut().reset(self.started + output.deadline.max(now));
+                let dozes_until = doze.until(now, could_have_waited, room);
+                let dozes_until =
+                    dozes_until.map(|at| at.min(output.needs_news_at.unwrap_or(at))).filter(|&at| now < at);
+                driver.set_dozing(dozes_until.is_some());
+                let deadline = output.deadline.min(dozes_until.unwrap_or(Time::MAX));
+                alarm.as_mut().reset(self.started + deadline.max(now));
                 if output.is_deaf {
                     driver.rejoin();
                 }
@@ -231,10 +242,9 @@ impl Shared {
     }
 }
 
-fn may_have_filled_multicast_socket(arrived: &[Bytes]) -> bool {
-    /// Linux's default buffer holds more full frames than this.
-    const FRAMES_MIN: usize = 80;
-    arrived.iter().filter(|datagram| Header::is_multicast(datagram)).nth(FRAMES_MIN).is_some()
+fn may_have_filled(room_frames: usize, arrived: &[Received]) -> bool {
+    arrived.len() >= room_frames
+        && arrived.iter().filter(|it| Header::is_multicast(&it.datagram)).count() >= room_frames
 }
 
 pub struct ShutDownOnDrop(pub Arc<Shared>);

@@ -17,7 +17,7 @@ use xorcast_model::processor::{Priority, Processor};
 use xorcast_model::{Grid, NodeId, SegmentId};
 
 use crate::channel::Channel;
-use crate::driver::{Addresses, Driver};
+use crate::driver::{Addresses, Driver, Received};
 use crate::protocol::{
     Audience, DATAGRAM_BYTES_MAX, Datagram, FRAMING_BYTES, Header, IP_AND_UDP_BYTES, Identity, Time, Topology, Wiretap,
 };
@@ -132,8 +132,11 @@ enum Hop {
 struct Port {
     incarnation: Incarnation,
     link: Weak<Shared>,
-    inbox: Vec<Bytes>,
+    inbox: Vec<(Bytes, Instant)>,
     paused: bool,
+    is_dozing: bool,
+    /// For something in its inbox.
+    is_woken: bool,
     wake: Arc<Notify>,
 }
 
@@ -243,7 +246,8 @@ impl Network {
         let identity = Identity { node, incarnation, first_counter: state.random.random::<u64>() >> 1 };
         let shared = Shared::new(identity, state.topology.clone(), &Self::keys()).expect("the box is in the grid");
         let (link, wake) = (Arc::downgrade(&shared), Arc::new(Notify::new()));
-        state.ports.insert(node, Port { incarnation, link, inbox: Vec::new(), paused: false, wake: wake.clone() });
+        let (inbox, paused, is_dozing, is_woken) = Default::default();
+        state.ports.insert(node, Port { incarnation, link, inbox, paused, is_dozing, is_woken, wake: wake.clone() });
         let processor = Processor::current();
         tokio::spawn(shared.clone().pump(Memory { network: self.clone(), node, incarnation, wake, processor }));
         Link::new(shared, Addresses::default())
@@ -547,13 +551,14 @@ impl State {
         if let Some(recording) = &mut self.recording {
             recording.push((node, datagram.clone()));
         }
-        if port.inbox.is_empty() && !port.paused {
+        if !(port.is_woken || port.paused || port.is_dozing && Header::may_wait(&datagram)) {
+            port.is_woken = true;
             port.wake.notify_one();
         }
-        let is_full = |frames| port.inbox.iter().filter(|it| Header::is_multicast(it)).count() >= frames;
+        let is_full = |frames| port.inbox.iter().filter(|it| Header::is_multicast(&it.0)).count() >= frames;
         let overflows = self.multicast_buffer_frames.is_some_and(is_full) && Header::is_multicast(&datagram);
         if port.inbox.len() < INBOX_FRAMES_MAX && !overflows {
-            port.inbox.push(datagram);
+            port.inbox.push((datagram, Instant::now()));
         }
     }
 }
@@ -593,19 +598,31 @@ impl Driver for Memory {
         self.wake.notified().await;
     }
 
-    async fn receive(&mut self, datagrams: &mut Vec<Bytes>) {
+    async fn receive(&mut self, datagrams: &mut Vec<Received>) {
         if let Some(processor) = &self.processor {
             processor.catch_up(Priority::Link).await;
         }
         loop {
             if let Some(port) = self.port(&mut self.network.0.lock()).filter(|port| !port.paused) {
                 if let Some(processor) = &self.processor {
-                    port.inbox.iter().for_each(|datagram| charge_for_arrival(processor, datagram));
+                    port.inbox.iter().for_each(|(datagram, _)| charge_for_arrival(processor, datagram));
                 }
-                return datagrams.append(&mut port.inbox);
+                port.is_woken = false;
+                let received = |(datagram, at): (_, Instant)| Received { datagram, waited: at.elapsed() };
+                return datagrams.extend(port.inbox.drain(..).map(received));
             }
             self.wake.notified().await;
         }
+    }
+
+    fn set_dozing(&mut self, is_dozing: bool) {
+        if let Some(port) = self.port(&mut self.network.0.lock()) {
+            port.is_dozing = is_dozing;
+        }
+    }
+
+    fn room_frames(&self) -> usize {
+        self.network.0.lock().multicast_buffer_frames.unwrap_or(INBOX_FRAMES_MAX)
     }
 
     async fn send(&mut self, datagrams: Vec<Datagram>) {

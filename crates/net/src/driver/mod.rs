@@ -6,6 +6,7 @@ mod udp;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -16,13 +17,29 @@ use crate::protocol::Datagram;
 use crate::pump::Shared;
 use crate::{BoxConfig, Medium, NetworkConfig};
 
+pub struct Received {
+    pub datagram: Bytes,
+    /// Since it reached this box.
+    pub waited: Duration,
+}
+
+impl Received {
+    fn new(datagram: Bytes, arrived_at: Option<SystemTime>, now: SystemTime) -> Self {
+        Self { datagram, waited: arrived_at.and_then(|at| now.duration_since(at).ok()).unwrap_or_default() }
+    }
+}
+
 /// A driver loses what it cannot deliver, as a network does, and so has no errors to report.
 pub trait Driver {
     /// Waits until there may be something to receive. It may be cancelled at any point.
     async fn readable(&mut self);
     /// Takes what has arrived, if anything. It waits only while a simulated box is paused.
-    async fn receive(&mut self, datagrams: &mut Vec<Bytes>);
+    async fn receive(&mut self, datagrams: &mut Vec<Received>);
     async fn send(&mut self, datagrams: Vec<Datagram>);
+    /// Meanwhile, frames that [may wait](crate::protocol::Header::may_wait) need not make it readable.
+    fn set_dozing(&mut self, is_dozing: bool);
+    /// So many multicast frames can surely wait to be received.
+    fn room_frames(&self) -> usize;
 
     /// Joins the multicast group again, if the medium has one.
     fn rejoin(&mut self) {}

@@ -1,26 +1,34 @@
 //! Real UDP: one multicast address for a segment, and unicast otherwise.
 
 use std::io::{self, IoSlice, IoSliceMut};
-use std::net::{self, Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 use std::os::fd::AsRawFd;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use nix::errno::Errno;
 use nix::libc;
-use nix::sys::socket::{ControlMessage, MsgFlags, MultiHeaders, SockaddrIn, recvmmsg, sendmsg};
+use nix::sys::socket::sockopt::ReceiveTimestamp;
+use nix::sys::socket::{
+    ControlMessage, ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrIn, recvmmsg, sendmsg, setsockopt,
+};
+use nix::sys::time::{TimeVal, TimeValLike};
 use socket2::{Domain, SockFilter, SockRef, Socket, Type};
-use tokio::io::Interest;
-use tokio::net::UdpSocket;
 use tokio::time::Instant;
 use xorcast_model::NodeId;
 
-use super::{Addresses, Driver};
-use crate::BoxConfig;
-use crate::protocol::{AUDIENCE_OFFSET, Audience, DATAGRAM_BYTES_MAX, Datagram};
+use super::{Addresses, Driver, Received};
+use crate::protocol::{
+    AUDIENCE_OFFSET, Audience, CLASS_SHIFT, DATAGRAM_BYTES_MAX, Datagram, FLAG_OFFSET, LONG_FORM,
+    WAITING_BULK_BYTES_MIN,
+};
+use crate::watched::Watched;
+use crate::{BoxConfig, Class};
 
 /// The kernel grants less if its limit is lower, and the link works with that too.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+/// What a frame can take of that, with a network card that gives each a page.
+const BUFFERED_FRAME_BYTES: usize = 5 << 10;
 /// "Lower effort" (RFC 8622), as the type-of-service byte.
 const BULK_TOS: u8 = 1 << 2;
 /// A segmented send must fit one UDP datagram.
@@ -34,19 +42,27 @@ const REJOIN_AFTER: Duration = Duration::from_millis(1500);
 
 pub struct Udp {
     me: NodeId,
-    unicast: UdpSocket,
-    multicast: UdpSocket,
+    unicast: Watched<UdpSocket>,
+    multicast: Membership,
+    room_frames: usize,
     heard_group_at: Instant,
     /// When we last tried to.
     joined_at: Instant,
     /// Sends what `unicast` has no room for, from any port.
-    spare: Option<net::UdpSocket>,
+    spare: Option<UdpSocket>,
     own_ip: Ipv4Addr,
     group: SocketAddrV4,
     addresses: Addresses,
     /// Cleared if the kernel or the network card cannot split a send into datagrams.
     segmentation: bool,
     slots: Vec<u8>,
+    headers: MultiHeaders<()>,
+}
+
+/// The kernel gives each multicast frame that is for us to one of these.
+struct Membership {
+    prompt: Watched<UdpSocket>,
+    may_wait: Watched<UdpSocket>,
 }
 
 impl Udp {
@@ -54,12 +70,13 @@ impl Udp {
         let address = own.address.expect("a box on a real segment has an address");
         let explain =
             |error: io::Error| io::Error::new(error.kind(), format!("cannot use {address} and {group}: {error}"));
-        let unicast = bind_sender(address).and_then(UdpSocket::from_std);
+        let unicast = bind_sender(address).and_then(Watched::new);
         let (unicast, multicast) = (unicast.map_err(explain)?, join(own.id, *address.ip(), group).map_err(explain)?);
         Ok(Self {
             me: own.id,
             heard_group_at: Instant::now(),
             joined_at: Instant::now(),
+            room_frames: SockRef::from(multicast.may_wait.socket()).recv_buffer_size()? / BUFFERED_FRAME_BYTES,
             unicast,
             multicast,
             spare: None,
@@ -68,14 +85,17 @@ impl Udp {
             addresses,
             segmentation: true,
             slots: vec![0; SLOT_BYTES * RECEIVE_BATCH_MAX],
+            headers: MultiHeaders::preallocate(RECEIVE_BATCH_MAX, Some(nix::cmsg_space!(TimeVal))),
         })
     }
 
     /// The kernel ties both ways of multicast to an interface, and does not follow our address to a new one.
     fn leave_and_join(&mut self) -> io::Result<()> {
-        SockRef::from(&self.unicast).set_multicast_if_v4(&self.own_ip)?;
+        SockRef::from(self.unicast.socket()).set_multicast_if_v4(&self.own_ip)?;
         // The kernel sends an IGMP report only for an interface that is no member. One that was deleted has left already.
-        _ = self.multicast.leave_multicast_v4(*self.group.ip(), self.own_ip);
+        for member in [&self.multicast.prompt, &self.multicast.may_wait] {
+            _ = member.socket().leave_multicast_v4(self.group.ip(), &self.own_ip);
+        }
         (self.multicast, self.spare) = (join(self.me, self.own_ip, self.group)?, None);
         Ok(())
     }
@@ -88,7 +108,8 @@ impl Udp {
         let options = [ControlMessage::Ipv4Tos(&tos), ControlMessage::UdpGsoSegments(&size)];
         let options = &options[..if batch.len() > 1 { 2 } else { 1 }];
         let send = |socket| sendmsg(socket, &parts, options, MsgFlags::empty(), Some(&SockaddrIn::from(to)));
-        for socket in [self.unicast.as_raw_fd()].into_iter().chain(self.spare.as_ref().map(AsRawFd::as_raw_fd)) {
+        for socket in [self.unicast.socket().as_raw_fd()].into_iter().chain(self.spare.as_ref().map(AsRawFd::as_raw_fd))
+        {
             match send(socket) {
                 Err(Errno::EAGAIN) => {}
                 sent => return Ok(sent?),
@@ -99,15 +120,18 @@ impl Udp {
     }
 }
 
-fn join(me: NodeId, own_ip: Ipv4Addr, group: SocketAddrV4) -> io::Result<UdpSocket> {
-    UdpSocket::from_std(bind(group, |socket| {
-        socket.set_reuse_address(true)?;
-        socket.attach_filter(&audience_filter(Audience::of([me])))?;
-        socket.join_multicast_v4(group.ip(), &own_ip)
-    })?)
+fn join(me: NodeId, own_ip: Ipv4Addr, group: SocketAddrV4) -> io::Result<Membership> {
+    let member = |takes_waiting| {
+        Watched::new(bind(group, |socket| {
+            socket.set_reuse_address(true)?;
+            socket.attach_filter(&filter(Audience::of([me]), takes_waiting))?;
+            socket.join_multicast_v4(group.ip(), &own_ip)
+        })?)
+    };
+    Ok(Membership { prompt: member(false)?, may_wait: member(true)? })
 }
 
-fn bind_sender(address: SocketAddrV4) -> io::Result<net::UdpSocket> {
+fn bind_sender(address: SocketAddrV4) -> io::Result<UdpSocket> {
     bind(address, |socket| {
         socket.set_multicast_if_v4(address.ip())?;
         socket.set_multicast_ttl_v4(1)?;
@@ -115,42 +139,79 @@ fn bind_sender(address: SocketAddrV4) -> io::Result<net::UdpSocket> {
     })
 }
 
-fn bind(address: SocketAddrV4, prepare: impl FnOnce(&Socket) -> io::Result<()>) -> io::Result<net::UdpSocket> {
+fn bind(address: SocketAddrV4, prepare: impl FnOnce(&Socket) -> io::Result<()>) -> io::Result<UdpSocket> {
     let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
     socket.set_nonblocking(true)?;
     socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+    setsockopt(&socket, ReceiveTimestamp, &true)?;
     prepare(&socket)?;
     socket.bind(&SocketAddr::V4(address).into())?;
     Ok(socket.into())
 }
 
-/// Has the kernel drop multicast frames that are for others, so that they neither wake us nor fill our buffer.
-fn audience_filter(own: Audience) -> [SockFilter; 6] {
+/// Has the kernel drop multicast frames that are for others, so that they neither wake us nor fill our buffer. Of the
+/// rest it passes either those that [may wait](crate::protocol::Header::may_wait), or those that may not.
+fn filter(own: Audience, takes_waiting: bool) -> Vec<SockFilter> {
+    use libc::{
+        BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_LEN, BPF_RET, BPF_W,
+    };
     const UDP_HEADER_BYTES: usize = 8;
-    let at = (UDP_HEADER_BYTES + AUDIENCE_OFFSET) as u32;
-    let step = |code: u32, skip_if_not, value| SockFilter::new(code as u16, 0, skip_if_not, value);
-    [
-        step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, at),
-        step(libc::BPF_JMP | libc::BPF_JSET, 3, own.places),
-        step(libc::BPF_LD | libc::BPF_H | libc::BPF_ABS, 0, at + 4),
-        step(libc::BPF_JMP | libc::BPF_JSET, 1, own.blocks.into()),
-        step(libc::BPF_RET, 0, u32::MAX),
-        step(libc::BPF_RET, 0, 0),
-    ]
+    // Places in the program.
+    const FLAGGED: u8 = 11;
+    const WAITING: u8 = 13;
+    const PROMPT: u8 = 14;
+    const NOT_OURS: u8 = 15;
+    const NEXT: u8 = 0;
+    let with_header = |bytes: usize| (UDP_HEADER_BYTES + bytes) as u32;
+    let load = |size, offset| (BPF_LD | size | BPF_ABS, with_header(offset), [NEXT; 2]);
+    let pass_if = |passes| (BPF_RET, if passes { u32::MAX } else { 0 }, [NEXT; 2]);
+    let is_class = |class: Class| (BPF_JMP | BPF_JEQ, (class as u32) << CLASS_SHIFT, [PROMPT, NEXT]);
+    let program = [
+        load(BPF_W, AUDIENCE_OFFSET),
+        (BPF_JMP | BPF_JSET, own.places, [NEXT, NOT_OURS]),
+        load(BPF_H, AUDIENCE_OFFSET + 4),
+        (BPF_JMP | BPF_JSET, own.blocks.into(), [NEXT, NOT_OURS]),
+        load(BPF_B, 0),
+        (BPF_JMP | BPF_JSET, LONG_FORM.into(), [FLAGGED, NEXT]),
+        (BPF_ALU | BPF_AND, 7 << CLASS_SHIFT, [NEXT; 2]),
+        is_class(Class::Control),
+        is_class(Class::Consensus),
+        (BPF_LD | BPF_W | BPF_LEN, 0, [NEXT; 2]),
+        (BPF_JMP | BPF_JGE, with_header(WAITING_BULK_BYTES_MIN), [WAITING, PROMPT]),
+        load(BPF_B, FLAG_OFFSET),
+        (BPF_JMP | BPF_JSET, 1, [WAITING, PROMPT]),
+        pass_if(takes_waiting),
+        pass_if(!takes_waiting),
+        pass_if(false),
+    ];
+    let step = |(at, (code, value, targets)): (u8, (u32, u32, [u8; 2]))| {
+        let [if_so, if_not] = targets.map(|target| target.saturating_sub(at + 1));
+        SockFilter::new(code as u16, if_so, if_not, value)
+    };
+    (0..).zip(program).map(step).collect()
 }
 
-fn drain(socket: &UdpSocket, slots: &mut [u8], datagrams: &mut Vec<Bytes>) {
+/// Each datagram comes with the time when it arrived.
+type Stamped = (Option<SystemTime>, Bytes);
+
+fn drain(socket: &Watched<UdpSocket>, slots: &mut [u8], headers: &mut MultiHeaders<()>, datagrams: &mut Vec<Stamped>) {
     for _ in 0..RECEIVE_BATCHES_MAX {
-        let read = || {
-            let mut headers = MultiHeaders::<()>::preallocate(RECEIVE_BATCH_MAX, None);
-            let mut parts: Vec<_> = slots.chunks_mut(SLOT_BYTES).map(|slot| [IoSliceMut::new(slot)]).collect();
-            let messages = recvmmsg(socket.as_raw_fd(), &mut headers, &mut parts, MsgFlags::empty(), None)?;
+        let read = |socket: &UdpSocket| {
+            let mut slots = slots.chunks_mut(SLOT_BYTES);
+            let mut parts = [(); RECEIVE_BATCH_MAX].map(|()| [IoSliceMut::new(slots.next().unwrap_or_default())]);
             let before = datagrams.len();
-            datagrams.extend(messages.filter_map(|message| message.iovs().next().map(Bytes::copy_from_slice)));
+            for message in recvmmsg(socket.as_raw_fd(), headers, &mut parts, MsgFlags::empty(), None)? {
+                let stamp = message.cmsgs().ok().and_then(|mut all| match all.next()? {
+                    ControlMessageOwned::ScmTimestamp(at) => u64::try_from(at.num_microseconds()).ok(),
+                    _ => None,
+                });
+                let arrived_at = stamp.map(|micros| SystemTime::UNIX_EPOCH + Duration::from_micros(micros));
+                datagrams.extend(message.iovs().next().map(|bytes| (arrived_at, Bytes::copy_from_slice(bytes))));
+            }
             // A short batch has emptied the socket.
             if datagrams.len() - before < RECEIVE_BATCH_MAX { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
         };
-        if socket.try_io(Interest::READABLE, read).is_err() {
+        if socket.try_read(read).is_err() {
             return;
         }
     }
@@ -158,21 +219,38 @@ fn drain(socket: &UdpSocket, slots: &mut [u8], datagrams: &mut Vec<Bytes>) {
 
 impl Driver for Udp {
     async fn readable(&mut self) {
-        tokio::select! { biased; _ = self.unicast.readable() => {}, _ = self.multicast.readable() => {} }
+        tokio::select! { biased;
+            () = self.unicast.readable() => {}
+            () = self.multicast.prompt.readable() => {}
+            () = self.multicast.may_wait.readable() => {}
+        }
     }
 
-    /// Unicast is read first but handled last, so that no call overtakes the spray that was sent before it.
-    async fn receive(&mut self, datagrams: &mut Vec<Bytes>) {
-        let mut unicast = Vec::new();
-        drain(&self.unicast, &mut self.slots, &mut unicast);
-        let before = datagrams.len();
-        drain(&self.multicast, &mut self.slots, datagrams);
-        if datagrams.len() > before {
+    /// No call may overtake the spray that was sent before it. So sprays are read last, and all is put in order.
+    async fn receive(&mut self, datagrams: &mut Vec<Received>) {
+        let [mut unicast, mut prompt, mut all] = Default::default();
+        drain(&self.unicast, &mut self.slots, &mut self.headers, &mut unicast);
+        drain(&self.multicast.prompt, &mut self.slots, &mut self.headers, &mut prompt);
+        drain(&self.multicast.may_wait, &mut self.slots, &mut self.headers, &mut all);
+        all.append(&mut prompt);
+        if !all.is_empty() {
             self.heard_group_at = Instant::now();
         } else if self.heard_group_at.elapsed() > REJOIN_AFTER {
             self.rejoin();
         }
-        datagrams.append(&mut unicast);
+        all.append(&mut unicast);
+        all.sort_by_key(|&(arrived_at, _)| arrived_at);
+        let now = SystemTime::now();
+        datagrams.extend(all.into_iter().map(|(arrived_at, datagram)| Received::new(datagram, arrived_at, now)));
+    }
+
+    fn set_dozing(&mut self, is_dozing: bool) {
+        // If that fails, it is tried again at the next wake, and meanwhile read at each.
+        _ = self.multicast.may_wait.set_waking(!is_dozing);
+    }
+
+    fn room_frames(&self) -> usize {
+        self.room_frames
     }
 
     fn rejoin(&mut self) {

@@ -18,7 +18,7 @@ pub fn run(bytes: &[u8]) {
     for (ms, from) in [(0, Some(NodeId(0))), (10, None), (1_000, Some(NodeId(1)))] {
         let now = Duration::from_millis(ms);
         record::take_all(&mut bytes.into()).for_each(|record| segment.offer(now, from, record));
-        segment.depart(now);
+        segment.depart(now, std::time::UNIX_EPOCH + now);
     }
     let backlogs = segment.ports.values().filter_map(|port| port.due(Duration::ZERO, 3));
     for written in backlogs.chain(segment.bundles.values().flatten().map(|bundle| &bundle[1..])) {

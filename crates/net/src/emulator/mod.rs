@@ -12,10 +12,12 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::BytesMut;
 pub use control::EmulatorControl;
+use futures::StreamExt;
+use futures::stream::{SelectAll, poll_fn};
 use nix::sys::socket::getsockopt;
 use nix::sys::socket::sockopt::IpMtu;
 use parking_lot::Mutex;
@@ -30,7 +32,7 @@ use xorcast_model::{NodeId, SegmentId, wire};
 use self::port::Port;
 use self::record::{COMMAND_V1, RECORDS_V1};
 use self::segment::Segment;
-use self::stream::{Stream, socket_path};
+use self::stream::{Purpose, Stream};
 use self::troubles::STAMP_BYTES;
 use crate::protocol::IP_AND_UDP_BYTES;
 use crate::{ConfigError, Medium, NetworkConfig};
@@ -51,6 +53,7 @@ struct Emulator {
     socket: UdpSocket,
     segment: Mutex<Segment>,
     streams: Mutex<BTreeMap<NodeId, Arc<Stream>>>,
+    bells: Mutex<BTreeMap<NodeId, Stream>>,
     offered: Notify,
 }
 
@@ -86,7 +89,13 @@ pub async fn run_emulator(config: NetworkConfig, segment: SegmentId) -> io::Resu
     let socket = UdpSocket::bind(local).await.map_err(explain)?;
     SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
     SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
-    let listener = UnixListener::bind(socket_path(address)).map_err(explain)?;
+    let mut attaching = SelectAll::new();
+    // A box takes an emulator that has only the last for an old one.
+    for purpose in [Purpose::Bell, Purpose::TimedFrames, Purpose::Frames] {
+        let listener = UnixListener::bind(purpose.socket_path(address)).map_err(explain)?;
+        attaching
+            .push(poll_fn(move |context| listener.poll_accept(context).map(Some)).map(move |it| (purpose, it)).boxed());
+    }
     let mut segment = Segment::new(segment, wire_bits_per_second, loss);
     segment.far_delay = Duration::from_millis(round_trip_ms.into()) / 2;
     // One lost fragment loses a whole bundle, which would turn 2% of loss between two machines into 37%.
@@ -94,8 +103,8 @@ pub async fn run_emulator(config: NetworkConfig, segment: SegmentId) -> io::Resu
     segment.bundle_bytes_max = others.flat_map(unfragmented_bytes_max).fold(segment.bundle_bytes_max, usize::min);
     segment.bundle_bytes_max = segment.bundle_bytes_max.saturating_sub(STAMP_BYTES);
     let segment = Mutex::new(segment);
-    let (streams, offered) = Default::default();
-    let emulator = Arc::new(Emulator { config, started: Instant::now(), socket, segment, streams, offered });
+    let (streams, bells, offered) = Default::default();
+    let emulator = Arc::new(Emulator { config, started: Instant::now(), socket, segment, streams, bells, offered });
 
     let mut tasks = JoinSet::new();
     tasks.spawn(emulator.clone().hear_other_emulators());
@@ -104,7 +113,7 @@ pub async fn run_emulator(config: NetworkConfig, segment: SegmentId) -> io::Resu
     loop {
         tokio::select! {
             _ = reports.tick() => emulator.segment.lock().report(),
-            accepted = listener.accept() => drop(tasks.spawn(emulator.clone().hear_box(accepted?.0))),
+            Some((purpose, accepted)) = attaching.next() => drop(tasks.spawn(emulator.clone().hear_box(purpose, accepted?.0))),
             Some(ended) = tasks.join_next() => ended.map_err(io::Error::other)?,
         }
     }
@@ -117,13 +126,16 @@ impl Emulator {
         self.offered.notify_one();
     }
 
-    async fn hear_box(self: Arc<Self>, mut stream: UnixStream) {
-        let (Ok(node), Ok(stream)) = (stream.read_u16().await.map(NodeId), Stream::new(stream).map(Arc::new)) else {
-            return;
-        };
+    async fn hear_box(self: Arc<Self>, purpose: Purpose, mut stream: UnixStream) {
+        let (Ok(node), Ok(stream)) = (stream.read_u16().await.map(NodeId), Stream::new(stream)) else { return };
+        if purpose == Purpose::Bell {
+            return drop(self.bells.lock().insert(node, stream));
+        }
+        let stream = Arc::new(stream);
         {
             let mut segment = self.segment.lock();
-            segment.ports.insert(node, Port::new(node));
+            segment.ports.entry(node).insert_entry(Port::new(node)).get_mut().is_timed =
+                purpose == Purpose::TimedFrames;
             self.streams.lock().insert(node, stream.clone());
         }
         let mut received = BytesMut::new();
@@ -164,9 +176,9 @@ impl Emulator {
     /// Returns whether the channel is busy, and whether frames still wait for some box.
     fn flush(&self) -> (bool, bool) {
         let mut segment = self.segment.lock();
-        let mut streams = self.streams.lock();
+        let (mut streams, bells) = (self.streams.lock(), self.bells.lock());
         let now = self.started.elapsed();
-        segment.depart(now);
+        segment.depart(now, SystemTime::now());
         for (other, bundles) in std::mem::take(&mut segment.bundles) {
             let Ok(address) = emulator_address(&self.config, other) else { continue };
             for mut bundle in bundles {
@@ -178,7 +190,9 @@ impl Emulator {
         let boxes = segment.ports.len();
         segment.ports.retain(|node, port| {
             let Some(due) = port.due(now, boxes) else { return true };
+            let bell = bells.get(node).filter(|_| port.rings);
             let is_open = streams[node].write(due).map(|written| port.note_written(now, written)).is_ok();
+            bell.map(|bell| bell.write(&[0]));
             if !is_open {
                 streams.remove(node);
             }

@@ -4,13 +4,13 @@
 //! make it the slowest part of its segment. So on a large segment a bystander gets the frames that are for everyone in
 //! batches, as from a network card that moderates its interrupts. No frame is lost, reordered or made earlier by that.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::{Buf, BytesMut};
 use xorcast_model::NodeId;
 
 use super::record::Record;
-use crate::protocol::Time;
+use crate::protocol::{Header, Time};
 
 /// What waits for a box that is not reading, like its socket's buffer.
 const BACKLOG_BYTES_MAX: usize = 2 << 20;
@@ -25,6 +25,11 @@ pub struct Port {
     backlog: BytesMut,
     /// Some frame of the backlog is for this box in particular.
     is_addressed: bool,
+    /// Some frame of the backlog may not wait.
+    pub rings: bool,
+    /// The box is told when frames arrive.
+    pub is_timed: bool,
+    timed_at: Option<SystemTime>,
     bystander_interval: Duration,
     written_at: Option<Time>,
     multicast_at: Option<Time>,
@@ -34,13 +39,18 @@ impl Port {
     pub fn new(node: NodeId) -> Self {
         let std::ops::Range { start, end } = BYSTANDER_INTERVALS_MS;
         let bystander_interval = Duration::from_millis(start + u64::from(node.0) % (end - start));
-        Self { backlog: BytesMut::new(), is_addressed: false, bystander_interval, written_at: None, multicast_at: None }
+        let (backlog, is_addressed, rings, is_timed, timed_at, written_at, multicast_at) = Default::default();
+        Self { backlog, is_addressed, rings, is_timed, timed_at, bystander_interval, written_at, multicast_at }
     }
 
-    pub fn push(&mut self, record: &Record, is_for_everyone: bool) {
+    pub fn push(&mut self, record: &Record, is_for_everyone: bool, arrives_at: SystemTime) {
         // A real box has a socket for unicast, which multicast cannot fill.
         if self.backlog.len() < BACKLOG_BYTES_MAX << usize::from(record.to.is_some()) {
+            if self.is_timed && self.timed_at.replace(arrives_at) != Some(arrives_at) {
+                Record::of_arrival_time(arrives_at).write(&mut self.backlog);
+            }
             record.write(&mut self.backlog);
+            self.rings |= !Header::may_wait(&record.datagram);
             self.is_addressed |= !is_for_everyone;
         }
     }
@@ -64,6 +74,7 @@ impl Port {
     pub fn note_written(&mut self, now: Time, bytes: usize) {
         self.backlog.advance(bytes);
         self.is_addressed &= !self.is_empty();
+        self.rings &= !self.is_empty();
         self.written_at = Some(now);
     }
 }
@@ -79,18 +90,18 @@ mod tests {
         let record = Record { to: None, segment: SegmentId(0), datagram: "claim".into() };
         let (mut port, at) = (Port::new(NodeId(0)), Time::from_millis);
         let take = |port: &mut Port, now| port.note_written(now, port.due(now, 400).expect("it is due").len());
-        port.push(&record, true);
+        port.push(&record, true, SystemTime::UNIX_EPOCH);
         take(&mut port, at(0));
 
-        port.push(&record, true);
+        port.push(&record, true, SystemTime::UNIX_EPOCH);
         assert!(port.due(at(24), 400).is_none() && port.due(at(1), 32).is_some());
         take(&mut port, at(25));
 
-        port.push(&record, true);
-        port.push(&record, false);
+        port.push(&record, true, SystemTime::UNIX_EPOCH);
+        port.push(&record, false, SystemTime::UNIX_EPOCH);
         take(&mut port, at(26));
 
-        port.push(&record, true);
+        port.push(&record, true, SystemTime::UNIX_EPOCH);
         assert!(port.due(at(27), 400).is_none());
         port.note_multicast(at(27));
         take(&mut port, at(27));

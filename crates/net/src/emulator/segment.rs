@@ -1,7 +1,7 @@
 //! What an emulator does with frames: queue them, charge them, lose some, and sort the rest by where they go.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -125,7 +125,7 @@ impl Segment {
     }
 
     /// Moves the frames that have crossed the channel by now to `ports` and `bundles`.
-    pub fn depart(&mut self, now: Time) {
+    pub fn depart(&mut self, now: Time, wall_clock: SystemTime) {
         while let Some((_, record)) = self.approaching.pop_front_if(|(due_at, _)| *due_at <= now) {
             self.enqueue(now, None, record);
         }
@@ -137,7 +137,7 @@ impl Segment {
             let mut deliver = |node: NodeId, port: &mut Port, is_for_everyone: bool| {
                 let lost = self.cut.contains(&node) || self.loss > 0.0 && self.random.random_bool(self.loss);
                 if !lost {
-                    port.push(&record, is_for_everyone);
+                    port.push(&record, is_for_everyone, wall_clock);
                 }
             };
             match record.to {

@@ -7,35 +7,46 @@ use std::os::unix::net::UnixStream;
 
 use bytes::BytesMut;
 use socket2::SockRef;
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
 
-const READ_BYTES: usize = 32 << 10;
+use crate::watched::Watched;
+
+const READ_BYTES: usize = 64 << 10;
 const SEND_BUFFER_BYTES: usize = 1 << 20;
 
-/// An abstract Unix socket, which needs no folder and vanishes with its process.
-pub fn socket_path(emulator: SocketAddr) -> String {
-    format!("\0xorcast-emulator-1-{emulator}")
+/// What a stream carries. A box begins each with its number.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// All that 0.8.0 has.
+    Frames,
+    /// Those for the box come with their times of arrival.
+    TimedFrames,
+    /// A byte whenever some of those may not wait. A box that dozes listens only to this.
+    Bell,
 }
 
-/// It waits only for reading. Tokio's own stream would also wake the writer each time that the other side reads.
-pub struct Stream(AsyncFd<UnixStream>);
+impl Purpose {
+    /// An abstract Unix socket, which needs no folder and vanishes with its process.
+    pub fn socket_path(self, emulator: SocketAddr) -> String {
+        format!("\0xorcast-emulator-{}-{emulator}", self as u8 + 1)
+    }
+}
+
+pub struct Stream(pub Watched<UnixStream>);
 
 impl Stream {
-    #[expect(deprecated, reason = "its successor is unsafe, and we own the descriptor and never replace it")]
     pub fn new(stream: tokio::net::UnixStream) -> io::Result<Self> {
         SockRef::from(&stream).set_send_buffer_size(SEND_BUFFER_BYTES)?;
-        AsyncFd::with_interest(stream.into_std()?, Interest::READABLE).map(Self)
+        Watched::new(stream.into_std()?).map(Self)
     }
 
     pub async fn readable(&self) {
-        _ = self.0.readable().await;
+        self.0.readable().await;
     }
 
     /// Appends some of what has arrived. Returns whether there may be more, and an error once the stream has ended.
     pub fn read(&self, received: &mut BytesMut) -> io::Result<bool> {
         let mut buffer = [MaybeUninit::uninit(); READ_BYTES];
-        let outcome = self.0.try_io(Interest::READABLE, |stream| {
+        let outcome = self.0.try_read(|stream| {
             let (read, _) = rustix::io::read(stream, &mut buffer)?;
             received.extend_from_slice(read);
             match read.len() {
@@ -53,7 +64,7 @@ impl Stream {
 
     /// Returns how many bytes there was room for.
     pub fn write(&self, bytes: &[u8]) -> io::Result<usize> {
-        match self.0.get_ref().write(bytes) {
+        match self.0.socket().write(bytes) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(0),
             outcome => outcome,
         }

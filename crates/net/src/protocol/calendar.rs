@@ -245,12 +245,14 @@ impl Calendar {
     }
 
     /// Enters a neighbour's claim. `sounding` says that its delay is a fair measure of the queue.
-    pub fn hear(&mut self, now: Time, from: NodeId, claim: Claim, sounding: bool) {
+    ///
+    /// The time that it has waited to be read is no part of that delay, so a slow box does not take the wire for slow.
+    pub fn hear(&mut self, now: Time, arrived_at: Time, from: NodeId, claim: Claim, sounding: bool) {
         let (now, airtime, ahead) = (micros(now), Micros::from(claim.airtime), Micros::from(claim.ahead));
         let [round, tie, long_ago] = [ROUND, TIE, 3 * IDLE].map(|time| self.paced(time));
-        let their_clock = claim.at.min(1 << 60) as Micros;
+        let (their_clock, arrived_at) = (claim.at.min(1 << 60) as Micros, micros(arrived_at));
         let neighbour = self.neighbours.entry(from).or_insert(Neighbour {
-            offset: now - their_clock,
+            offset: arrived_at - their_clock,
             claimed_at: their_clock,
             total: claim.total.wrapping_sub(claim.airtime),
             slot: None,
@@ -261,7 +263,7 @@ impl Calendar {
         if elapsed < 0 || elapsed < long_ago && (unheard as i32) < 0 {
             return;
         }
-        neighbour.offset = (neighbour.offset + elapsed / CLOCK_DRIFT).min(now - their_clock);
+        neighbour.offset = (neighbour.offset + elapsed / CLOCK_DRIFT).min(arrived_at - their_clock);
         (neighbour.claimed_at, neighbour.total) = (their_clock, claim.total);
         let at = their_clock + neighbour.offset;
         self.news_at = self.news_at.max(at);
@@ -286,8 +288,8 @@ impl Calendar {
             slot.starts_at = (slot.starts_at + ahead_of_ours).min(self.full_until);
         }
         // A claim behind a single slot has met no queue, however long that slot lasts on a thin link.
-        let queue = now - at - (SLOT_BYTES_MIN as f64 / self.bytes_per_micro) as Micros;
-        if sounding && let Some(lengthening) = self.stretch.observe(self.unpaced(now), queue.max(0)) {
+        let queue = arrived_at - at - (SLOT_BYTES_MIN as f64 / self.bytes_per_micro) as Micros;
+        if sounding && let Some(lengthening) = self.stretch.observe(self.unpaced(arrived_at), queue.max(0)) {
             self.neighbours.values_mut().for_each(|neighbour| neighbour.offset += lengthening);
         }
     }
@@ -320,10 +322,20 @@ impl Calendar {
         // Claims that precede ours may still be on their way.
         let unheard =
             (slot.claimed_at - self.news_at).clamp(0, self.paced(ROUND)) * (self.busy_boxes - 1) / self.busy_boxes;
+        Some(self.opening(slot, turn_at, unheard))
+    }
+
+    /// The same, if the best of news came.
+    pub fn could_open_at(&self) -> Option<Time> {
+        let slot = self.slot.as_ref()?;
+        Some(self.opening(slot, slot.turn_at, 0).min(self.opens_at()?))
+    }
+
+    fn opening(&self, slot: &Slot, turn_at: Micros, unheard: Micros) -> Time {
         // A box that has been alone for a turn has no one to listen for.
         let is_alone = self.busy_boxes == 1 && self.backlog_since.is_some_and(|since| since < slot.claimed_at);
         let heard_at = slot.claimed_at + if is_alone { LISTEN } else { self.paced(LISTEN) };
-        Some(Time::from_micros((slot.starts_at + unheard - LEAD).max(heard_at).max(turn_at) as u64))
+        Time::from_micros((slot.starts_at + unheard - LEAD).max(heard_at).max(turn_at) as u64)
     }
 
     fn urgent_opens_at(&self) -> Option<Time> {

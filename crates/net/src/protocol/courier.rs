@@ -337,13 +337,13 @@ impl Courier {
     }
 
     pub fn multicast(&mut self, audience: Audience, class: Class, frame: &Frame, payload: [&[u8]; 2]) -> u64 {
-        let introduction = frame.needs_introduction().then(|| self.introduction(0, false));
+        let introduction = frame.needs_introduction().then(|| self.introduction(0, matches!(frame, Frame::Claim(_))));
         self.seal(Recipient::Many(audience), introduction, class, frame, payload)
     }
 
-    fn introduction(&self, receiver_tag: u32, acquainted: bool) -> Introduction {
+    fn introduction(&self, receiver_tag: u32, flag: bool) -> Introduction {
         let age_ms = self.clock.real.as_millis().try_into().unwrap_or(u16::MAX);
-        Introduction { incarnation: self.incarnation, age_ms, receiver_tag, acquainted }
+        Introduction { incarnation: self.incarnation, age_ms, receiver_tag, flag }
     }
 
     /// A whole segment that can send but not receive still hears itself. It shows in having written off all others.
@@ -446,7 +446,7 @@ impl Courier {
         }
         if names_us {
             session.fresh_from = Some(session.fresh_from.map_or(counter, |first| first.min(counter)));
-            peer.knows_us |= header.introduction.is_none_or(|introduction| introduction.acquainted);
+            peer.knows_us |= header.introduction.is_none_or(|introduction| introduction.flag);
         }
         let fresh = session.fresh_from.is_some_and(|first| counter >= first);
         if fresh {

@@ -43,6 +43,8 @@ pub struct Output {
     pub datagrams: Vec<Datagram>,
     pub events: Vec<Event>,
     pub deadline: Time,
+    /// From then on, a claim that we hear may open our slot.
+    pub needs_news_at: Option<Time>,
     /// Multicast does not reach this box. Its socket cannot tell, since that hears what the box itself sends.
     pub is_deaf: bool,
 }
@@ -90,6 +92,12 @@ impl Endpoint {
 
     pub fn note_peers_are_upgraded(&mut self) {
         self.context.courier.has_older_peers = false;
+    }
+
+    /// Of so many full frames.
+    pub fn airtime(&self, frames: usize) -> Duration {
+        let bits = (8 * frames * FULL_FRAME_BYTES) as u64;
+        Duration::from_micros(bits * 1_000_000 / self.context.courier.own_segment().share_bits_per_second)
     }
 
     pub fn counters(&self) -> Counters {
@@ -160,20 +168,21 @@ impl Endpoint {
         self.callee.reply(id, reply, &mut self.context);
     }
 
-    pub fn handle_datagram(&mut self, datagram: &[u8]) {
+    pub fn handle_datagram(&mut self, datagram: &[u8], arrived_at: Time) {
+        let arrived_at = arrived_at.min(self.context.courier.clock.real);
         let Some((header, len)) = Header::read(datagram).filter(|(header, _)| header.is_piece) else {
-            return self.handle_whole(datagram);
+            return self.handle_whole(datagram, arrived_at);
         };
         let courier = &mut self.context.courier;
         if !courier.is_member(header.sender) || datagram.len() > PIECE_BYTES_MAX {
             courier.counters.damaged += 1;
         } else if let Some(whole) = self.pieces.join(&header, &datagram[len..]) {
             courier.cost_bytes += if courier.is_local(header.sender) { 0 } else { (2 * len + FRAMING_BYTES) as i64 };
-            self.handle_whole(&whole);
+            self.handle_whole(&whole, arrived_at);
         }
     }
 
-    fn handle_whole(&mut self, datagram: &[u8]) {
+    fn handle_whole(&mut self, datagram: &[u8], arrived_at: Time) {
         let mut plain = std::mem::take(&mut self.plain);
         let opened = self.context.courier.open(datagram, &mut plain);
         self.apply_changes();
@@ -187,13 +196,13 @@ impl Endpoint {
             if arrival.fresh {
                 health.witness(arrival.from);
             }
-            self.handle_frame(frame, &arrival);
+            self.handle_frame(frame, &arrival, arrived_at);
             self.apply_changes();
         }
         self.plain = plain;
     }
 
-    fn handle_frame(&mut self, frame: Frame, arrival: &Arrival) {
+    fn handle_frame(&mut self, frame: Frame, arrival: &Arrival, arrived_at: Time) {
         let (context, from) = (&mut self.context, arrival.from);
         let (now, courier) = (context.courier.now(), &mut context.courier);
         match frame {
@@ -231,7 +240,7 @@ impl Endpoint {
             Frame::Sample(trial) => self.witness.count(trial, arrival, now),
             Frame::AskTally(trial) => self.witness.answer(from, trial, courier),
             Frame::Tally(tally) => self.limit.trial.iter_mut().for_each(|trial| trial.handle_tally(from, tally)),
-            Frame::Claim(claim) => self.handle_claim(from, claim),
+            Frame::Claim(claim) => self.handle_claim(from, claim, arrived_at),
             Frame::Roll(roll) => context.health.handle_roll(roll, arrival, courier),
             Frame::Pulse(pulse) => context.health.handle_pulse(from, pulse, courier),
             // If the sender can hear this, its next summary will count.
@@ -249,13 +258,13 @@ impl Endpoint {
         }
     }
 
-    fn handle_claim(&mut self, from: NodeId, claim: Claim) {
+    fn handle_claim(&mut self, from: NodeId, claim: Claim, arrived_at: Time) {
         let Context { courier, health, .. } = &mut self.context;
         let rank_of = |wanted| {
             let up = courier.own_segment().members.iter().filter(|&&node| !health.is_down(node));
             up.take(SOUNDERS_MAX.into()).take_while(|&&node| node != wanted).count() as u8
         };
-        self.calendar.hear(courier.clock.real, from, claim, rank_of(from) < SOUNDERS);
+        self.calendar.hear(courier.clock.real, arrived_at, from, claim, rank_of(from) < SOUNDERS);
         if let Some(claim) = self.calendar.sound(courier.clock.real, claim, rank_of(courier.me)) {
             health.broadcast(&Frame::Claim(claim), courier);
         }
@@ -292,6 +301,7 @@ impl Endpoint {
             datagrams: std::mem::take(&mut courier.outbox),
             events: std::mem::take(events),
             deadline,
+            needs_news_at: self.calendar.could_open_at(),
             is_deaf: health.is_deaf(courier.me),
         }
     }

@@ -203,7 +203,7 @@ impl World {
                 bytes[usize::from(at) % datagram.len()] ^= bits;
                 *datagram = bytes.into();
             }
-            Step::Garbage(bytes) => self.boxes[0].0.handle_datagram(&bytes),
+            Step::Garbage(bytes) => self.boxes[0].0.handle_datagram(&bytes, self.now),
             Step::Lie { from, to, class, frame, mut payload, padded_len } => {
                 payload.resize(payload.len().max(padded_len.into()).min(FRAGMENT_BYTES), 0);
                 self.lie(usize::from(from), to.map(honest), class, &frame, &payload);
@@ -227,7 +227,7 @@ impl World {
             None => liar.multicast(Audience::EVERYONE, class, frame, [payload, &[]]),
         };
         for datagram in liar.outbox.drain(..) {
-            self.boxes[to.unwrap_or(0)].0.handle_datagram(&datagram.bytes);
+            self.boxes[to.unwrap_or(0)].0.handle_datagram(&datagram.bytes, self.now);
         }
     }
 
@@ -241,7 +241,7 @@ impl World {
             if let Some(index) = HONEST.iter().position(|&node| node == to)
                 && !self.carried.is_multiple_of(loss.into())
             {
-                self.boxes[index].0.handle_datagram(&datagram);
+                self.boxes[index].0.handle_datagram(&datagram, self.now);
             }
         }
         for (index, node) in HONEST.into_iter().enumerate() {

@@ -4,7 +4,7 @@
 //! always      isolated:1 kind:2 class:3 long:1 multicast:1, sender:16
 //! multicast   audience:48
 //! short form  counter:24
-//! long form   counter:64, incarnation:64, age in ms:16, receiver's tag:32, version:7 acquainted:1
+//! long form   counter:64, incarnation:64, age in ms:16, receiver's tag:32, version:7 flag:1
 //! ```
 //!
 //! A short frame can be opened only after a long one of its incarnation, so it needs no version.
@@ -25,7 +25,14 @@ pub const IP_AND_UDP_BYTES: usize = 20 + 8;
 pub const FRAMING_BYTES: usize = 14 + IP_AND_UDP_BYTES;
 /// The UDP payload at an MTU of 1,500.
 pub const DATAGRAM_BYTES_MAX: usize = 1472;
+/// In the first byte.
+pub const CLASS_SHIFT: u32 = 2;
+pub const LONG_FORM: u8 = 2;
 pub const AUDIENCE_OFFSET: usize = 3;
+/// Where a multicast frame of the long form has its flag.
+pub const FLAG_OFFSET: usize = Header::len(true, true) - 1;
+/// Shorter bulk is the end of a message, or asks about one. No piece of a full frame is shorter.
+pub const WAITING_BULK_BYTES_MIN: usize = 700;
 pub const SHORT_COUNTER_BITS: u32 = 24;
 
 /// Whom a multicast frame is for. Like a network card's filter it is a hash, which may let others in too. It is
@@ -60,8 +67,9 @@ pub struct Introduction {
     pub age_ms: u16,
     /// The tag of the receiver's incarnation, as the sender believes it to be.
     pub receiver_tag: u32,
-    /// The sender can open the receiver's short frames, and trusts them.
-    pub acquainted: bool,
+    /// In unicast: the sender can open the receiver's short frames, and trusts them.
+    /// In multicast: the frame [may wait](Header::may_wait). 0.8.0 neither sets nor reads that.
+    pub flag: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,9 +94,9 @@ impl Header {
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
-        let form = u8::from(self.introduction.is_some()) << 1 | u8::from(self.audience.is_some());
+        let form = (u8::from(self.introduction.is_some()) * LONG_FORM) | u8::from(self.audience.is_some());
         let kind = if self.is_piece { PIECE } else { WHOLE };
-        out.put_u8(u8::from(self.isolated) << 7 | kind << 5 | (self.class as u8) << 2 | form);
+        out.put_u8(u8::from(self.isolated) << 7 | kind << 5 | (self.class as u8) << CLASS_SHIFT | form);
         out.put_u16(self.sender.0);
         if let Some(audience) = self.audience {
             out.put_u32(audience.places);
@@ -99,23 +107,31 @@ impl Header {
         out.put_u64(introduction.incarnation.0);
         out.put_u16(introduction.age_ms);
         out.put_u32(introduction.receiver_tag);
-        out.put_u8(VERSION << 1 | u8::from(introduction.acquainted));
+        out.put_u8(VERSION << 1 | u8::from(introduction.flag));
     }
 
     pub fn is_multicast(datagram: &[u8]) -> bool {
         Self::read(datagram).is_some_and(|(header, _)| header.audience.is_some())
     }
 
+    /// Whether it need not wake a box that dozes: a claim, or multicast bulk of which more is likely to follow.
+    pub fn may_wait(datagram: &[u8]) -> bool {
+        Self::read(datagram).is_some_and(|(header, _)| {
+            let is_long_bulk = header.class.is_bulk() && datagram.len() >= WAITING_BULK_BYTES_MIN;
+            header.audience.is_some() && header.introduction.map_or(is_long_bulk, |it| it.flag)
+        })
+    }
+
     /// Returns the header and its length.
     pub fn read(mut bytes: &[u8]) -> Option<(Self, usize)> {
         let first = *bytes.first()?;
-        let (isolated, long, multicast) = (first >> 7 != 0, first & 2 != 0, first & 1 != 0);
+        let (isolated, long, multicast) = (first >> 7 != 0, first & LONG_FORM != 0, first & 1 != 0);
         let len = Self::len(multicast, long);
         let (kind, is_piece) = (first >> 5 & 3, first >> 5 & 3 == PIECE);
         if kind != WHOLE && !is_piece || bytes.len() < len || long && bytes[len - 1] >> 1 != VERSION {
             return None;
         }
-        let class = Class::from_number(bytes.get_u8() >> 2 & 7)?;
+        let class = Class::from_number(bytes.get_u8() >> CLASS_SHIFT & 7)?;
         let sender = NodeId(bytes.get_u16());
         let audience = multicast.then(|| Audience { places: bytes.get_u32(), blocks: bytes.get_u16() });
         let counter = if long { bytes.get_u64() } else { bytes.get_uint(3) };
@@ -123,7 +139,7 @@ impl Header {
             incarnation: Incarnation(bytes.get_u64()),
             age_ms: bytes.get_u16(),
             receiver_tag: bytes.get_u32(),
-            acquainted: bytes.get_u8() & 1 != 0,
+            flag: bytes.get_u8() & 1 != 0,
         });
         Some((Self { class, sender, is_piece, isolated, audience, counter, introduction }, len))
     }
@@ -135,7 +151,7 @@ mod tests {
 
     #[test]
     fn an_introduction_is_read_only_if_it_has_this_version() {
-        let introduction = Introduction { incarnation: Incarnation(1), age_ms: 2, receiver_tag: 3, acquainted: true };
+        let introduction = Introduction { incarnation: Incarnation(1), age_ms: 2, receiver_tag: 3, flag: true };
         let header = Header {
             class: Class::Control,
             sender: NodeId(4),

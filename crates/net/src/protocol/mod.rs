@@ -56,7 +56,10 @@ pub use clock::Time;
 pub use context::Event;
 pub use courier::{Datagram, Identity};
 pub use endpoint::Endpoint;
-pub use header::{AUDIENCE_OFFSET, Audience, DATAGRAM_BYTES_MAX, FRAMING_BYTES, Header, IP_AND_UDP_BYTES};
+pub use header::{
+    AUDIENCE_OFFSET, Audience, CLASS_SHIFT, DATAGRAM_BYTES_MAX, FLAG_OFFSET, FRAMING_BYTES, Header, IP_AND_UDP_BYTES,
+    LONG_FORM, WAITING_BULK_BYTES_MIN,
+};
 pub use overdue::ROUND_TRIP_MAX;
 pub use sprays::Spray;
 pub use topology::Topology;
