@@ -274,7 +274,8 @@ impl Link {
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {
-        self.grid().members.contains_key(&node)
+        let is_member = self.shared().topology.read().grid.segment_of(node).is_some();
+        is_member
             && !self.shared().health.borrow().down.contains(&node)
             && !(self.1.is_some() && self.is_stranger(node))
     }

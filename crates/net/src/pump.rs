@@ -174,7 +174,10 @@ impl Shared {
                     dozes_until.map(|at| at.min(output.needs_news_at.unwrap_or(at))).filter(|&at| now < at);
                 driver.set_dozing(dozes_until.is_some());
                 let deadline = output.deadline.min(dozes_until.unwrap_or(Time::MAX));
-                alarm.as_mut().reset(self.started + deadline.max(now));
+                if alarm.deadline() != self.started + deadline || deadline <= now {
+                    // One that is only put off would still wake the thread at its first time.
+                    alarm.set(sleep_until(self.started + deadline.max(now)));
+                }
                 if output.is_deaf {
                     driver.rejoin();
                 }

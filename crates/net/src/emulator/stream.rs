@@ -1,7 +1,7 @@
 //! The local stream between a box and its emulator.
 
-use std::io::{self, Write};
-use std::mem::MaybeUninit;
+use std::cell::RefCell;
+use std::io::{self, Read, Write};
 use std::net::SocketAddr;
 use std::os::unix::net::UnixStream;
 
@@ -45,11 +45,12 @@ impl Stream {
 
     /// Appends some of what has arrived. Returns whether there may be more, and an error once the stream has ended.
     pub fn read(&self, received: &mut BytesMut) -> io::Result<bool> {
-        let mut buffer = [MaybeUninit::uninit(); READ_BYTES];
-        let outcome = self.0.try_read(|stream| {
-            let (read, _) = rustix::io::read(stream, &mut buffer)?;
-            received.extend_from_slice(read);
-            match read.len() {
+        thread_local!(static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]));
+        let outcome = self.0.try_read(|mut stream| {
+            let len = BUFFER.with_borrow_mut(|buffer| {
+                stream.read(buffer).inspect(|&len| received.extend_from_slice(&buffer[..len]))
+            })?;
+            match len {
                 0 => Err(io::ErrorKind::UnexpectedEof.into()),
                 READ_BYTES => Ok(()),
                 // A short read has emptied the socket.

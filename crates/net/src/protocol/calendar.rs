@@ -240,6 +240,11 @@ impl Calendar {
         if self.has_slot() && self.urgent.slot.is_some() { 0 } else { self.bytes_in(SLOT_MAX) + 1 }
     }
 
+    /// As of our latest claim.
+    pub fn is_sole_sender(&self) -> bool {
+        self.busy_boxes == 1
+    }
+
     pub fn has_slot(&self) -> bool {
         self.slot.is_some()
     }
@@ -333,7 +338,7 @@ impl Calendar {
 
     fn opening(&self, slot: &Slot, turn_at: Micros, unheard: Micros) -> Time {
         // A box that has been alone for a turn has no one to listen for.
-        let is_alone = self.busy_boxes == 1 && self.backlog_since.is_some_and(|since| since < slot.claimed_at);
+        let is_alone = self.is_sole_sender() && self.backlog_since.is_some_and(|since| since < slot.claimed_at);
         let heard_at = slot.claimed_at + if is_alone { LISTEN } else { self.paced(LISTEN) };
         Time::from_micros((slot.starts_at + unheard - LEAD).max(heard_at).max(turn_at) as u64)
     }

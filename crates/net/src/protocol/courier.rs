@@ -113,10 +113,12 @@ pub struct Courier {
     pub written_off: BTreeSet<NodeId>,
     pub paths: Paths,
     pub segment_is_busy: bool,
+    pub is_sole_sender: bool,
     /// How long a frame waits on our segment, on the awake clock.
     pub queue: Duration,
     /// The numbers of 0.7.0's calls say nothing of their urgency.
     pub has_older_peers: bool,
+    own_segment: Segment,
     lost_at: Option<Time>,
     /// Their airtime is paid for. Each leaves at its time.
     far_copies: VecDeque<(Time, Datagram)>,
@@ -131,9 +133,11 @@ pub struct Courier {
 impl Courier {
     pub fn new(identity: Identity, topology: Arc<Topology>, keys: &KeyRing) -> Result<Self, ConfigError> {
         let Identity { node: me, incarnation, first_counter } = identity;
+        let segment = topology.grid.segment_of(me).ok_or_else(|| ConfigError(format!("there is no box {me}")))?;
         Ok(Self {
             me,
-            segment: topology.grid.segment_of(me).ok_or_else(|| ConfigError(format!("there is no box {me}")))?,
+            segment,
+            own_segment: topology.segments[&segment].clone(),
             incarnation,
             clock: Clock::new(topology.slowness),
             topology,
@@ -144,6 +148,7 @@ impl Courier {
             written_off: BTreeSet::new(),
             paths: Paths::default(),
             segment_is_busy: false,
+            is_sole_sender: true,
             queue: Duration::ZERO,
             has_older_peers: true,
             lost_at: None,
@@ -174,6 +179,7 @@ impl Courier {
         }
         self.clock.slowness = topology.slowness;
         self.paths.retain(|node| topology.grid.members.contains_key(&node));
+        self.own_segment = topology.segments[&self.segment].clone();
         self.topology = topology;
         Ok(())
     }
@@ -183,15 +189,15 @@ impl Courier {
     }
 
     pub fn own_segment(&self) -> &Segment {
-        &self.topology.segments[&self.segment]
+        &self.own_segment
     }
 
     pub fn is_member(&self, node: NodeId) -> bool {
-        self.topology.grid.members.contains_key(&node)
+        self.topology.grid.segment_of(node).is_some()
     }
 
     pub fn is_local(&self, node: NodeId) -> bool {
-        self.own_segment().members.binary_search(&node).is_ok()
+        self.topology.grid.segment_of(node) == Some(self.segment)
     }
 
     /// Of a call that another box has made.
@@ -313,7 +319,7 @@ impl Courier {
                 &probe,
                 [&[0; DATAGRAM_BYTES_MAX][..padding], &[]],
             );
-            self.probe_ration.spend(&self.clock, len as u64, &self.topology.segments[&self.segment]);
+            self.probe_ration.spend(&self.clock, len as u64, &self.own_segment);
         }
     }
 
@@ -337,7 +343,9 @@ impl Courier {
     }
 
     pub fn multicast(&mut self, audience: Audience, class: Class, frame: &Frame, payload: [&[u8]; 2]) -> u64 {
-        let introduction = frame.needs_introduction().then(|| self.introduction(0, matches!(frame, Frame::Claim(_))));
+        // On a busy segment, the claims of others are news enough.
+        let may_wait = matches!(frame, Frame::Claim(claim) if claim.asked == 0 || !self.is_sole_sender);
+        let introduction = frame.needs_introduction().then(|| self.introduction(0, may_wait));
         self.seal(Recipient::Many(audience), introduction, class, frame, payload)
     }
 

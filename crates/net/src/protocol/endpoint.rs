@@ -52,6 +52,8 @@ pub struct Output {
 pub struct Endpoint {
     context: Context,
     calendar: Calendar,
+    /// The first boxes of the segment that are up.
+    sounders: Vec<NodeId>,
     reserve: Reserve,
     caller: Caller,
     callee: Callee,
@@ -69,9 +71,21 @@ impl Endpoint {
         let calendar = Calendar::new(courier.me);
         let (sending, receiving, schedule, events) = Default::default();
         let context = Context { health: Watch::new(&courier), courier, sending, receiving, schedule, events };
-        let (reserve, caller, callee, sprays, pieces, limit, witness, sweep_at, plain) = Default::default();
-        let mut endpoint =
-            Self { context, calendar, reserve, caller, callee, sprays, pieces, limit, witness, sweep_at, plain };
+        let (sounders, reserve, caller, callee, sprays, pieces, limit, witness, sweep_at, plain) = Default::default();
+        let mut endpoint = Self {
+            context,
+            calendar,
+            sounders,
+            reserve,
+            caller,
+            callee,
+            sprays,
+            pieces,
+            limit,
+            witness,
+            sweep_at,
+            plain,
+        };
         endpoint.configure_calendar();
         Ok(endpoint)
     }
@@ -87,6 +101,7 @@ impl Endpoint {
     fn configure_calendar(&mut self) {
         let segment = self.context.courier.own_segment();
         let up = segment.members.iter().filter(|&&node| !self.context.health.is_down(node));
+        self.sounders = up.clone().take(SOUNDERS_MAX.into()).copied().collect();
         self.calendar.configure(segment.share_bits_per_second, up.count());
     }
 
@@ -260,10 +275,7 @@ impl Endpoint {
 
     fn handle_claim(&mut self, from: NodeId, claim: Claim, arrived_at: Time) {
         let Context { courier, health, .. } = &mut self.context;
-        let rank_of = |wanted| {
-            let up = courier.own_segment().members.iter().filter(|&&node| !health.is_down(node));
-            up.take(SOUNDERS_MAX.into()).take_while(|&&node| node != wanted).count() as u8
-        };
+        let rank_of = |wanted| self.sounders.iter().take_while(|&&node| node != wanted).count() as u8;
         self.calendar.hear(courier.clock.real, arrived_at, from, claim, rank_of(from) < SOUNDERS);
         if let Some(claim) = self.calendar.sound(courier.clock.real, claim, rank_of(courier.me)) {
             health.broadcast(&Frame::Claim(claim), courier);
@@ -380,6 +392,7 @@ impl Endpoint {
                 let backlogs = [claim.backlog, sending.awaits_credit(), receiving.owes_credit()];
                 claim.backlog = backlogs.into_iter().flatten().min();
             }
+            courier.is_sole_sender = self.calendar.is_sole_sender();
             health.broadcast(&Frame::Claim(claim), courier);
         }
         courier.outbox.rotate_left(burst);

@@ -61,14 +61,18 @@ impl Findings {
         self.adopt([Account { monitor, down, lossy: Runs::default() }], courier)
     }
 
-    pub fn follow(&mut self, roll: Roll, courier: &Courier) {
+    /// Returns whether that changes anything.
+    pub fn follow(&mut self, roll: Roll, courier: &Courier) -> bool {
         let local = |runs: &Runs| Vec::from_iter(runs.iter().map(NodeId).filter(|&node| courier.is_local(node)));
+        let (members, mut has_changed) = (&courier.own_segment().members, false);
         for (nodes, runs) in [(&mut self.down, &roll.own.down), (&mut self.lossy, &roll.own.lossy)] {
-            courier.own_segment().members.iter().for_each(|node| _ = nodes.remove(node));
-            nodes.extend(local(runs));
+            let before = nodes.extract_if(members[0]..=members[members.len() - 1], |&node| courier.is_local(node));
+            let (before, now) = (Vec::from_iter(before), local(runs));
+            has_changed |= before != now;
+            nodes.extend(now);
         }
         self.deaf = BTreeSet::from_iter(local(&roll.deaf));
-        self.adopt(roll.others, courier);
+        self.adopt(roll.others, courier) || has_changed
     }
 
     /// Also after the grid has changed.

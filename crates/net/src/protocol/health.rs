@@ -165,9 +165,9 @@ impl Watch {
         }
         if following {
             roll.incarnations.iter().for_each(|&(node, incarnation)| courier.learn(node, incarnation));
-            self.findings.follow(roll, courier);
+            // A box that we heard ourselves may have fallen silent since.
+            self.stale |= self.findings.follow(roll, courier) || self.down.len() != self.findings.down.len();
             self.has_resigned &= self.findings.lossy.contains(&courier.me);
-            self.stale = true;
             let take_over_at = takeover_time(&self.findings, Some(arrival.from), courier);
             self.role = Role::Follower { leader: Some(standing), take_over_at };
         }

@@ -53,7 +53,8 @@ impl Stretch {
     }
 
     pub fn factor(&self) -> f64 {
-        (self.integral.exp() * (1.0 + self.error())).max(1.0)
+        let lasting = if self.integral == 0.0 { 1.0 } else { self.integral.exp() };
+        (lasting * (1.0 + self.error())).max(1.0)
     }
 
     pub fn is_draining(&self, now: Micros) -> bool {

@@ -15,6 +15,7 @@ pub struct Topology {
     pub slowness: f64,
 }
 
+#[derive(Clone)]
 pub struct Segment {
     /// In ascending order, and never empty.
     pub members: Vec<NodeId>,
