@@ -330,10 +330,11 @@ impl Calendar {
         Some(self.opening(slot, turn_at, unheard))
     }
 
-    /// The same, if the best of news came.
-    pub fn could_open_at(&self) -> Option<Time> {
-        let slot = self.slot.as_ref()?;
-        Some(self.opening(slot, slot.turn_at, 0).min(self.opens_at()?))
+    /// From then on, a claim that we hear may open our slot, or be answered with a sounding.
+    pub fn needs_news_at(&self, is_sounder: bool) -> Option<Time> {
+        let at_best = self.slot.as_ref().map(|slot| self.opening(slot, slot.turn_at, 0));
+        let sounds_at = Time::from_micros((self.claimed_at + self.paced(SOUNDING_INTERVAL)).max(0) as u64);
+        at_best.into_iter().chain(is_sounder.then_some(sounds_at)).min()
     }
 
     fn opening(&self, slot: &Slot, turn_at: Micros, unheard: Micros) -> Time {

@@ -132,7 +132,7 @@ impl Callee {
         match self.served.get_mut(&(from, call)) {
             Some(served) => {
                 served.heard_at = courier.now();
-                if !sending.repeat_or_insist(MessageId::reply(call), from, !quiet, courier) && !quiet {
+                if !sending.repeat_or_insist(MessageId::reply(call), from, !quiet, arrival.at, courier) && !quiet {
                     served.acknowledged = true;
                     courier.send(from, served.class, &Frame::Received(call));
                 }
@@ -164,7 +164,14 @@ impl Callee {
             Manner::default(),
             &context.courier,
         );
-        context.sending.repeat_or_insist(MessageId::reply(id.call), id.from, served.acknowledged, &mut context.courier);
+        let now = context.courier.clock.real;
+        context.sending.repeat_or_insist(
+            MessageId::reply(id.call),
+            id.from,
+            served.acknowledged,
+            now,
+            &mut context.courier,
+        );
     }
 
     pub fn close(&mut self, from: NodeId, call: CallId, context: &mut Context) {

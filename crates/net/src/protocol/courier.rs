@@ -60,6 +60,8 @@ pub struct Datagram {
 /// An authentic frame that has not been seen before.
 pub struct Arrival<'a> {
     pub from: NodeId,
+    /// The real time when it reached this box, which may be long before it is read.
+    pub at: Time,
     pub class: Class,
     pub counter: u64,
     pub multicast: bool,
@@ -407,8 +409,8 @@ impl Courier {
     }
 
     /// Decrypts into `plain`. Whatever is dropped is counted, unless it is for other boxes.
-    pub fn open<'a>(&mut self, datagram: &[u8], plain: &'a mut Vec<u8>) -> Option<(Frame, Arrival<'a>)> {
-        let outcome = self.try_open(datagram, plain);
+    pub fn open<'a>(&mut self, datagram: &[u8], at: Time, plain: &'a mut Vec<u8>) -> Option<(Frame, Arrival<'a>)> {
+        let outcome = self.try_open(datagram, at, plain);
         let counters = &mut self.counters;
         match outcome {
             Ok(opened) => return Some(opened),
@@ -421,7 +423,12 @@ impl Courier {
         None
     }
 
-    fn try_open<'a>(&mut self, datagram: &[u8], plain: &'a mut Vec<u8>) -> Result<(Frame, Arrival<'a>), Dropped> {
+    fn try_open<'a>(
+        &mut self,
+        datagram: &[u8],
+        at: Time,
+        plain: &'a mut Vec<u8>,
+    ) -> Result<(Frame, Arrival<'a>), Dropped> {
         let (header, header_len) = Header::read(datagram).ok_or(Dropped::Damaged)?;
         let (from, isolated, multicast) = (header.sender, header.isolated, header.audience.is_some());
         if from == self.me || header.audience.is_some_and(|audience| !audience.admits(self.me)) {
@@ -474,7 +481,7 @@ impl Courier {
             return Err(if tag == 0 { Dropped::NotOurs } else { Dropped::Late });
         }
         let is_repair = matches!(frame, Frame::Resent(_) | Frame::Parity(_));
-        Ok((frame, Arrival { from, class: header.class, counter, multicast, fresh, isolated, is_repair, payload }))
+        Ok((frame, Arrival { from, at, class: header.class, counter, multicast, fresh, isolated, is_repair, payload }))
     }
 
     /// Returns the whole counter, and a new session if the frame is not from the one that we have.

@@ -43,7 +43,7 @@ pub struct Output {
     pub datagrams: Vec<Datagram>,
     pub events: Vec<Event>,
     pub deadline: Time,
-    /// From then on, a claim that we hear may open our slot.
+    /// From then on, claims must be read as they come.
     pub needs_news_at: Option<Time>,
     /// Multicast does not reach this box. Its socket cannot tell, since that hears what the box itself sends.
     pub is_deaf: bool,
@@ -199,7 +199,7 @@ impl Endpoint {
 
     fn handle_whole(&mut self, datagram: &[u8], arrived_at: Time) {
         let mut plain = std::mem::take(&mut self.plain);
-        let opened = self.context.courier.open(datagram, &mut plain);
+        let opened = self.context.courier.open(datagram, arrived_at, &mut plain);
         self.apply_changes();
         if let Some((frame, arrival)) = opened {
             let Context { courier, health, .. } = &mut self.context;
@@ -211,13 +211,13 @@ impl Endpoint {
             if arrival.fresh {
                 health.witness(arrival.from);
             }
-            self.handle_frame(frame, &arrival, arrived_at);
+            self.handle_frame(frame, &arrival);
             self.apply_changes();
         }
         self.plain = plain;
     }
 
-    fn handle_frame(&mut self, frame: Frame, arrival: &Arrival, arrived_at: Time) {
+    fn handle_frame(&mut self, frame: Frame, arrival: &Arrival) {
         let (context, from) = (&mut self.context, arrival.from);
         let (now, courier) = (context.courier.now(), &mut context.courier);
         match frame {
@@ -255,7 +255,7 @@ impl Endpoint {
             Frame::Sample(trial) => self.witness.count(trial, arrival, now),
             Frame::AskTally(trial) => self.witness.answer(from, trial, courier),
             Frame::Tally(tally) => self.limit.trial.iter_mut().for_each(|trial| trial.handle_tally(from, tally)),
-            Frame::Claim(claim) => self.handle_claim(from, claim, arrived_at),
+            Frame::Claim(claim) => self.handle_claim(from, claim, arrival.at),
             Frame::Roll(roll) => context.health.handle_roll(roll, arrival, courier),
             Frame::Pulse(pulse) => context.health.handle_pulse(from, pulse, courier),
             // If the sender can hear this, its next summary will count.
@@ -313,7 +313,9 @@ impl Endpoint {
             datagrams: std::mem::take(&mut courier.outbox),
             events: std::mem::take(events),
             deadline,
-            needs_news_at: self.calendar.could_open_at(),
+            needs_news_at: self
+                .calendar
+                .needs_news_at(self.sounders.iter().take(SOUNDERS.into()).any(|&it| it == courier.me)),
             is_deaf: health.is_deaf(courier.me),
         }
     }

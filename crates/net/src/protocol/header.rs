@@ -31,8 +31,10 @@ pub const LONG_FORM: u8 = 2;
 pub const AUDIENCE_OFFSET: usize = 3;
 /// Where a multicast frame of the long form has its flag.
 pub const FLAG_OFFSET: usize = Header::len(true, true) - 1;
-/// Shorter bulk is the end of a message, or asks about one. No piece of a full frame is shorter.
-pub const WAITING_BULK_BYTES_MIN: usize = 700;
+/// Multicast bulk that is shorter ends a message.
+pub const FULL_BYTES_MIN: usize = 1455;
+/// Multicast that is no longer only polls for a call, or closes one.
+pub const TINY_BYTES_MAX: usize = 38;
 pub const SHORT_COUNTER_BITS: u32 = 24;
 
 /// Whom a multicast frame is for. Like a network card's filter it is a hash, which may let others in too. It is
@@ -114,11 +116,12 @@ impl Header {
         Self::read(datagram).is_some_and(|(header, _)| header.audience.is_some())
     }
 
-    /// Whether it need not wake a box that dozes: a claim, or multicast bulk of which more is likely to follow.
+    /// Whether it need not wake a box that dozes: a claim, a quiet poll, or bulk of which more is likely to follow.
     pub fn may_wait(datagram: &[u8]) -> bool {
         Self::read(datagram).is_some_and(|(header, _)| {
-            let is_long_bulk = header.class.is_bulk() && datagram.len() >= WAITING_BULK_BYTES_MIN;
-            header.audience.is_some() && header.introduction.map_or(is_long_bulk, |it| it.flag)
+            let by_length =
+                datagram.len() <= TINY_BYTES_MAX || header.class.is_bulk() && datagram.len() >= FULL_BYTES_MIN;
+            header.audience.is_some() && header.introduction.map_or(by_length, |it| it.flag)
         })
     }
 

@@ -56,9 +56,11 @@ pub use clock::Time;
 pub use context::Event;
 pub use courier::{Datagram, Identity};
 pub use endpoint::Endpoint;
+#[cfg(test)]
+pub use header::Introduction;
 pub use header::{
-    AUDIENCE_OFFSET, Audience, CLASS_SHIFT, DATAGRAM_BYTES_MAX, FLAG_OFFSET, FRAMING_BYTES, Header, IP_AND_UDP_BYTES,
-    LONG_FORM, WAITING_BULK_BYTES_MIN,
+    AUDIENCE_OFFSET, Audience, CLASS_SHIFT, DATAGRAM_BYTES_MAX, FLAG_OFFSET, FRAMING_BYTES, FULL_BYTES_MIN, Header,
+    IP_AND_UDP_BYTES, LONG_FORM, TINY_BYTES_MAX,
 };
 pub use overdue::ROUND_TRIP_MAX;
 pub use sprays::Spray;

@@ -42,7 +42,7 @@ pub struct Monitor {
     attendance: BTreeMap<NodeId, Attendance>,
     losses: BTreeMap<NodeId, Loss>,
     summaries: Summaries,
-    /// Those of the last roll call, for boxes that have missed it.
+    /// Those that were news in the last roll call, for boxes that have missed it. Mostly a chased box is only slow.
     accounts: Vec<Account>,
     for_followers: Gossip,
     rolls: u64,
@@ -196,9 +196,11 @@ impl Monitor {
         self.judge_losses(findings, courier);
         self.accounts.clear();
         let room = ROLL_BYTES_MAX - INCARNATIONS_BYTES_MIN - wire::encode(&self.roll(findings, courier)).len();
+        let untold = self.summaries.untold(findings);
         self.accounts = self.summaries.accounts(self.rolls, room, findings);
-        self.roll_at = now + if self.summaries.has_untold(findings) { CHASE_INTERVAL } else { ROLL_INTERVAL };
+        self.roll_at = now + if self.summaries.untold(findings) > 0 { CHASE_INTERVAL } else { ROLL_INTERVAL };
         let mut roll = self.roll(findings, courier);
+        self.accounts.truncate(untold);
         let room = ROLL_BYTES_MAX - wire::encode(&roll).len();
         roll.incarnations = self.for_followers.next(courier, false, room);
         let roll = Frame::Roll(roll);

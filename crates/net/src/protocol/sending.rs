@@ -7,7 +7,7 @@ use std::time::Duration;
 use xorcast_model::NodeId;
 
 use super::bulk::BulkLane;
-use super::clock::Time;
+use super::clock::{Clock, Time};
 use super::courier::Courier;
 use super::crowd;
 use super::frame::{FRAGMENT_BYTES, FULL_FRAME_BYTES, Frame, MessageId, Status, fragments_in, urgency_of};
@@ -26,6 +26,8 @@ use crate::{Class, Urgency};
 
 /// About a round trip on a busy segment. Between segments it is doubled.
 const POLL_AFTER: Duration = Duration::from_millis(25);
+/// Added while no frames get lost. Silence then means a slow handler or a slow box, which polls would only slow further.
+const LOSSLESS_PATIENCE: Duration = Duration::from_millis(50);
 /// Bulk between segments waits for slots on both, so it gets twice what such calls have lately taken, within these.
 const FAR_BULK_POLL_AFTER: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_millis(300);
 /// Each call moves that estimate by this at most, so that it follows the median and not the calls that were lost.
@@ -33,6 +35,8 @@ const WAIT_STEP: Duration = Duration::from_millis(5);
 /// The least wait may have been for a slow handler.
 const WAY_GUESS_MAX: Duration = Duration::from_millis(150);
 const ROUND_TRIP_MARGIN: Duration = Duration::from_millis(10);
+/// Each way takes a slot's burst, and some of the sender's time.
+const CROSSING_MARGIN: Duration = Duration::from_millis(6);
 /// The first polls are quiet, since most often the handler is merely still at work.
 const QUIET_POLLS: u32 = 3;
 const UNANSWERED_POLL_INTERVAL: Duration = Duration::from_millis(80);
@@ -104,7 +108,7 @@ struct Transfer {
     timer: Option<Time>,
     /// The real time of the first frame.
     started_at: Option<Time>,
-    /// When it last had a turn.
+    /// That of its last turn.
     sent_at: Option<Time>,
 }
 
@@ -129,7 +133,12 @@ impl Transfer {
     fn patience(&self, waits: Waits, courier: &Courier) -> Duration {
         match self.may_wait_for_slots(courier) {
             true => (waits.usual_for_bulk * 2).clamp(*FAR_BULK_POLL_AFTER.start(), *FAR_BULK_POLL_AFTER.end()),
-            false => POLL_AFTER * (1 + u32::from(self.remote)),
+            false => {
+                let awaits_handler = !self.outgoing.id.is_reply() && self.outgoing.is_all_sent();
+                let is_patient = awaits_handler && !courier.has_seen_loss() && self.outgoing.class != Class::Consensus;
+                POLL_AFTER * (1 + u32::from(self.remote))
+                    + LOSSLESS_PATIENCE.div_f64(courier.clock.slowness) * u32::from(is_patient)
+            }
         }
         .max(self.round_trip(waits, courier) + ROUND_TRIP_MARGIN)
     }
@@ -337,11 +346,19 @@ impl Sending {
     }
 
     /// Sends a short reply again, or has a reply acknowledged from now on. Returns whether it did the former.
-    pub fn repeat_or_insist(&mut self, id: MessageId, node: NodeId, insist: bool, courier: &mut Courier) -> bool {
+    pub fn repeat_or_insist(
+        &mut self,
+        id: MessageId,
+        node: NodeId,
+        insist: bool,
+        polled_at: Time,
+        courier: &mut Courier,
+    ) -> bool {
         let waits = self.waits;
         let Some((key, transfer)) = self.find(id, node) else { return false };
         // The poll has crossed our last frame, which is then only queued or on its way.
-        let has_crossed = transfer.sent_at.is_some_and(|at| courier.now() < at + transfer.round_trip(waits, courier));
+        let crossing = transfer.round_trip(waits, courier).max(2 * courier.queue) + CROSSING_MARGIN;
+        let has_crossed = transfer.sent_at.is_some_and(|at| polled_at < at + crossing.mul_f64(courier.clock.slowness));
         let has_started = transfer.outgoing.has_started();
         let is_idle = transfer.outgoing.backlog_bytes() == 0 && !has_crossed;
         let repeat = transfer.unacknowledged && has_started;
@@ -419,7 +436,7 @@ impl Sending {
         }
         courier.cost_bytes += reply_deposit(transfer) as i64;
         transfer.started_at.get_or_insert(courier.clock.real);
-        transfer.sent_at = Some(courier.now());
+        transfer.sent_at = Some(courier.clock.real);
         let target = key.1.map_or_else(|| Target::Many(Audience::of(transfer.waiting())), Target::One);
         let repairs = transfer.outgoing.repairs_waiting();
         while transfer.outgoing.send_next(target, courier) && courier.cost_bytes < cost_bytes_max {}
@@ -479,7 +496,8 @@ impl Sending {
                     && leg.unanswered.is_none()
                 {
                     // While it yields to others, its receivers must keep what they have.
-                    quiet |= transfer.sent_at.is_some_and(|at| now >= at + KEEPALIVE_INTERVAL);
+                    let Clock { real, slowness, .. } = courier.clock;
+                    quiet |= transfer.sent_at.is_some_and(|at| (real - at).div_f64(slowness) >= KEEPALIVE_INTERVAL);
                     leg.poll_at = now + KEEPALIVE_INTERVAL;
                     continue;
                 }

@@ -116,9 +116,12 @@ impl Summaries {
         fitting.collect()
     }
 
-    /// Whether the followers have yet to hear of a change.
-    pub fn has_untold(&self, findings: &Findings) -> bool {
-        self.others.iter().any(|(&segment, other)| other.told_in == 0 && findings.account_of(segment).is_some())
+    /// How many changed accounts the followers have yet to hear.
+    pub fn untold(&self, findings: &Findings) -> usize {
+        self.others
+            .iter()
+            .filter(|&(&segment, other)| other.told_in == 0 && findings.account_of(segment).is_some())
+            .count()
     }
 
     /// Returns whether the findings have changed.
