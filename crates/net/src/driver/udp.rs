@@ -20,7 +20,6 @@ use xorcast_model::NodeId;
 use super::{Addresses, Driver, Received};
 use crate::protocol::{
     AUDIENCE_OFFSET, Audience, CLASS_SHIFT, DATAGRAM_BYTES_MAX, Datagram, FLAG_OFFSET, FULL_BYTES_MIN, LONG_FORM,
-    TINY_BYTES_MAX,
 };
 use crate::watched::Watched;
 use crate::{BoxConfig, Class};
@@ -153,19 +152,17 @@ fn bind(address: SocketAddrV4, prepare: impl FnOnce(&Socket) -> io::Result<()>) 
 /// rest it passes either those that [may wait](crate::protocol::Header::may_wait), or those that may not.
 fn filter(own: Audience, takes_waiting: bool) -> Vec<SockFilter> {
     use libc::{
-        BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_JEQ, BPF_JGE, BPF_JGT, BPF_JMP, BPF_JSET, BPF_LD, BPF_LEN,
-        BPF_RET, BPF_W,
+        BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_LEN, BPF_RET, BPF_W,
     };
     const UDP_HEADER_BYTES: usize = 8;
     // Places in the program.
-    const FLAGGED: u8 = 13;
-    const WAITING: u8 = 15;
-    const PROMPT: u8 = 16;
-    const NOT_OURS: u8 = 17;
+    const FLAGGED: u8 = 11;
+    const WAITING: u8 = 13;
+    const PROMPT: u8 = 14;
+    const NOT_OURS: u8 = 15;
     const NEXT: u8 = 0;
     let with_header = |bytes: usize| (UDP_HEADER_BYTES + bytes) as u32;
     let load = |size, offset| (BPF_LD | size | BPF_ABS, with_header(offset), [NEXT; 2]);
-    let load_length = (BPF_LD | BPF_W | BPF_LEN, 0, [NEXT; 2]);
     let pass_if = |passes| (BPF_RET, if passes { u32::MAX } else { 0 }, [NEXT; 2]);
     let is_class = |class: Class| (BPF_JMP | BPF_JEQ, (class as u32) << CLASS_SHIFT, [PROMPT, NEXT]);
     let program = [
@@ -173,14 +170,12 @@ fn filter(own: Audience, takes_waiting: bool) -> Vec<SockFilter> {
         (BPF_JMP | BPF_JSET, own.places, [NEXT, NOT_OURS]),
         load(BPF_H, AUDIENCE_OFFSET + 4),
         (BPF_JMP | BPF_JSET, own.blocks.into(), [NEXT, NOT_OURS]),
-        load_length,
-        (BPF_JMP | BPF_JGT, with_header(TINY_BYTES_MAX), [NEXT, WAITING]),
         load(BPF_B, 0),
         (BPF_JMP | BPF_JSET, LONG_FORM.into(), [FLAGGED, NEXT]),
         (BPF_ALU | BPF_AND, 7 << CLASS_SHIFT, [NEXT; 2]),
         is_class(Class::Control),
         is_class(Class::Consensus),
-        load_length,
+        (BPF_LD | BPF_W | BPF_LEN, 0, [NEXT; 2]),
         (BPF_JMP | BPF_JGE, with_header(FULL_BYTES_MIN), [WAITING, PROMPT]),
         load(BPF_B, FLAG_OFFSET),
         (BPF_JMP | BPF_JSET, 1, [WAITING, PROMPT]),
@@ -320,7 +315,7 @@ mod tests {
             (to, bytes)
         };
         let classes = Class::ALL.into_iter().chain([Class::Consensus]);
-        let lengths = [TINY_BYTES_MAX, TINY_BYTES_MAX + 1, FULL_BYTES_MIN - 1, FULL_BYTES_MIN];
+        let lengths = [30, FULL_BYTES_MIN - 1, FULL_BYTES_MIN];
         let frames =
             iproduct!(classes, [me, NodeId(4), NodeId(35)], [None, long(false), long(true)], lengths).map(frame);
         for ((to, bytes), (socket, takes_waiting)) in iproduct!(frames, &sockets) {

@@ -115,7 +115,6 @@ pub struct Courier {
     pub written_off: BTreeSet<NodeId>,
     pub paths: Paths,
     pub segment_is_busy: bool,
-    pub is_sole_sender: bool,
     /// How long a frame waits on our segment, on the awake clock.
     pub queue: Duration,
     /// The numbers of 0.7.0's calls say nothing of their urgency.
@@ -150,7 +149,6 @@ impl Courier {
             written_off: BTreeSet::new(),
             paths: Paths::default(),
             segment_is_busy: false,
-            is_sole_sender: true,
             queue: Duration::ZERO,
             has_older_peers: true,
             lost_at: None,
@@ -345,10 +343,13 @@ impl Courier {
     }
 
     pub fn multicast(&mut self, audience: Audience, class: Class, frame: &Frame, payload: [&[u8]; 2]) -> u64 {
-        // On a busy segment, the claims of others are news enough.
-        let may_wait = matches!(frame, Frame::Claim(claim) if claim.asked == 0 || !self.is_sole_sender);
-        let introduction = frame.needs_introduction().then(|| self.introduction(0, may_wait));
+        let introduction = frame.needs_introduction().then(|| self.introduction(0, false));
         self.seal(Recipient::Many(audience), introduction, class, frame, payload)
+    }
+
+    /// It does not wake boxes that doze.
+    pub fn multicast_unhurried(&mut self, audience: Audience, class: Class, frame: &Frame) {
+        self.seal(Recipient::Many(audience), Some(self.introduction(0, true)), class, frame, [&[], &[]]);
     }
 
     fn introduction(&self, receiver_tag: u32, flag: bool) -> Introduction {

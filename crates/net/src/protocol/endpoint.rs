@@ -278,7 +278,7 @@ impl Endpoint {
         let rank_of = |wanted| self.sounders.iter().take_while(|&&node| node != wanted).count() as u8;
         self.calendar.hear(courier.clock.real, arrived_at, from, claim, rank_of(from) < SOUNDERS);
         if let Some(claim) = self.calendar.sound(courier.clock.real, claim, rank_of(courier.me)) {
-            health.broadcast(&Frame::Claim(claim), courier);
+            health.broadcast(&Frame::Claim(claim), true, courier);
         }
     }
 
@@ -394,8 +394,9 @@ impl Endpoint {
                 let backlogs = [claim.backlog, sending.awaits_credit(), receiving.owes_credit()];
                 claim.backlog = backlogs.into_iter().flatten().min();
             }
-            courier.is_sole_sender = self.calendar.is_sole_sender();
-            health.broadcast(&Frame::Claim(claim), courier);
+            // On a busy segment, the claims of others are news enough.
+            let may_wait = claim.asked == 0 || !self.calendar.is_sole_sender();
+            health.broadcast(&Frame::Claim(claim), may_wait, courier);
         }
         courier.outbox.rotate_left(burst);
     }

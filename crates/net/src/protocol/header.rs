@@ -33,8 +33,6 @@ pub const AUDIENCE_OFFSET: usize = 3;
 pub const FLAG_OFFSET: usize = Header::len(true, true) - 1;
 /// Multicast bulk that is shorter ends a message.
 pub const FULL_BYTES_MIN: usize = 1455;
-/// Multicast that is no longer only polls for a call, or closes one.
-pub const TINY_BYTES_MAX: usize = 38;
 pub const SHORT_COUNTER_BITS: u32 = 24;
 
 /// Whom a multicast frame is for. Like a network card's filter it is a hash, which may let others in too. It is
@@ -116,12 +114,11 @@ impl Header {
         Self::read(datagram).is_some_and(|(header, _)| header.audience.is_some())
     }
 
-    /// Whether it need not wake a box that dozes: a claim, a quiet poll, or bulk of which more is likely to follow.
+    /// Whether it need not wake a box that dozes: multicast that says so, or bulk of which more is likely to follow.
     pub fn may_wait(datagram: &[u8]) -> bool {
         Self::read(datagram).is_some_and(|(header, _)| {
-            let by_length =
-                datagram.len() <= TINY_BYTES_MAX || header.class.is_bulk() && datagram.len() >= FULL_BYTES_MIN;
-            header.audience.is_some() && header.introduction.map_or(by_length, |it| it.flag)
+            let is_full_bulk = header.class.is_bulk() && datagram.len() >= FULL_BYTES_MIN;
+            header.audience.is_some() && header.introduction.map_or(is_full_bulk, |it| it.flag)
         })
     }
 

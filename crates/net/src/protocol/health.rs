@@ -105,9 +105,11 @@ impl Watch {
     }
 
     /// Sends to all boxes of the segment: by multicast, and by unicast to those that it does not reach.
-    pub fn broadcast(&self, frame: &Frame, courier: &mut Courier) {
-        if !self.is_limited {
-            courier.multicast(Audience::EVERYONE, Class::Control, frame, [&[], &[]]);
+    pub fn broadcast(&self, frame: &Frame, may_wait: bool, courier: &mut Courier) {
+        match self.is_limited {
+            true => {}
+            false if may_wait => courier.multicast_unhurried(Audience::EVERYONE, Class::Control, frame),
+            false => _ = courier.multicast(Audience::EVERYONE, Class::Control, frame, [&[], &[]]),
         }
         for node in self.unreached(courier) {
             if node != courier.me {

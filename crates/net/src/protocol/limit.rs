@@ -82,7 +82,7 @@ impl Limit {
             (self.found_at, self.rests_until) = (None, now);
         }
         if self.found_at.is_none() && self.warn_at.take().is_some() {
-            health.broadcast(&Frame::Limited(false), courier);
+            health.broadcast(&Frame::Limited(false), false, courier);
         }
         self.drops_seen_at[0].take_if(|at| now >= *at + DROPS_COUNT_FOR || health.is_limited);
         self.warned_at.take_if(|at| now >= *at + WARNING_LASTS);
@@ -96,7 +96,7 @@ impl Limit {
         }
         if self.found_at.is_some() && self.warn_at.is_none_or(|at| now >= at) {
             self.warn_at = Some(now + WARNING_INTERVAL);
-            health.broadcast(&Frame::Limited(true), courier);
+            health.broadcast(&Frame::Limited(true), false, courier);
         }
     }
 

@@ -60,7 +60,7 @@ pub use endpoint::Endpoint;
 pub use header::Introduction;
 pub use header::{
     AUDIENCE_OFFSET, Audience, CLASS_SHIFT, DATAGRAM_BYTES_MAX, FLAG_OFFSET, FRAMING_BYTES, FULL_BYTES_MIN, Header,
-    IP_AND_UDP_BYTES, LONG_FORM, TINY_BYTES_MAX,
+    IP_AND_UDP_BYTES, LONG_FORM,
 };
 pub use overdue::ROUND_TRIP_MAX;
 pub use sprays::Spray;

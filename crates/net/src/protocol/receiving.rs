@@ -121,7 +121,10 @@ impl Receiving {
             (false, true) => is_last || passed(STATUS_INTERVAL_FRAGMENTS) && incoming.has_gap(),
             (false, false) => is_last || passed(STATUS_INTERVAL_FRAGMENTS),
         };
-        if report {
+        if report && arrival.multicast {
+            // The poll at the message's end brings another.
+            courier.send(key.0, incoming.class, &Frame::Status(incoming.status(key.1)));
+        } else if report {
             courier.send_surely(key.0, incoming.class, &Frame::Status(incoming.status(key.1)));
         }
         self.ask_for_credit(key, schedule);

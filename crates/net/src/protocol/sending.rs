@@ -27,7 +27,7 @@ use crate::{Class, Urgency};
 /// About a round trip on a busy segment. Between segments it is doubled.
 const POLL_AFTER: Duration = Duration::from_millis(25);
 /// Added while no frames get lost. Silence then means a slow handler or a slow box, which polls would only slow further.
-const LOSSLESS_PATIENCE: Duration = Duration::from_millis(50);
+const LOSSLESS_GRACE: Duration = Duration::from_millis(50);
 /// Bulk between segments waits for slots on both, so it gets twice what such calls have lately taken, within these.
 const FAR_BULK_POLL_AFTER: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_millis(300);
 /// Each call moves that estimate by this at most, so that it follows the median and not the calls that were lost.
@@ -133,14 +133,16 @@ impl Transfer {
     fn patience(&self, waits: Waits, courier: &Courier) -> Duration {
         match self.may_wait_for_slots(courier) {
             true => (waits.usual_for_bulk * 2).clamp(*FAR_BULK_POLL_AFTER.start(), *FAR_BULK_POLL_AFTER.end()),
-            false => {
-                let awaits_handler = !self.outgoing.id.is_reply() && self.outgoing.is_all_sent();
-                let is_patient = awaits_handler && !courier.has_seen_loss() && self.outgoing.class != Class::Consensus;
-                POLL_AFTER * (1 + u32::from(self.remote))
-                    + LOSSLESS_PATIENCE.div_f64(courier.clock.slowness) * u32::from(is_patient)
-            }
+            false => POLL_AFTER * (1 + u32::from(self.remote)),
         }
         .max(self.round_trip(waits, courier) + ROUND_TRIP_MARGIN)
+    }
+
+    /// What is added to the wait after each quiet poll, and before the first.
+    fn grace(&self, courier: &Courier) -> Duration {
+        let awaits_handler = !self.outgoing.id.is_reply() && self.outgoing.is_all_sent();
+        let has_grace = awaits_handler && !courier.has_seen_loss() && self.outgoing.class != Class::Consensus;
+        LOSSLESS_GRACE.div_f64(courier.clock.slowness) * u32::from(has_grace)
     }
 
     /// To another segment: the way there and back, and each queue twice. The other's is taken to be like ours.
@@ -447,7 +449,7 @@ impl Sending {
                 transfer.poll_quietly(key, courier);
             }
             courier.copy_last(transfer.goes_ahead());
-            let poll_at = courier.now() + transfer.first_patience(self.waits, courier);
+            let poll_at = courier.now() + transfer.first_patience(self.waits, courier) + transfer.grace(courier);
             for leg in transfer.legs.values_mut().filter(|leg| !leg.delivered && leg.unanswered.is_none()) {
                 (leg.poll_at, leg.polls, leg.first_polled_at) = (poll_at, 0, None);
             }
@@ -483,7 +485,7 @@ impl Sending {
             let transfer = self.transfers.get_mut(&key).expect("a timer goes with its transfer");
             let (patience, class, loud) =
                 (transfer.patience(self.waits, courier), transfer.outgoing.class, transfer.poll(false));
-            let busy = transfer.outgoing.backlog_bytes() > 0;
+            let (busy, grace) = (transfer.outgoing.backlog_bytes() > 0, transfer.grace(courier));
             let mut quiet = false;
             for (&node, leg) in transfer.legs.iter_mut().filter(|(_, leg)| leg.poll_at <= now) {
                 let down = health.is_down(node);
@@ -510,7 +512,7 @@ impl Sending {
                 leg.first_polled_at.get_or_insert(now);
                 if leg.polls <= QUIET_POLLS && !busy && !down {
                     quiet = true;
-                    leg.poll_at = now + patience * leg.polls;
+                    leg.poll_at = now + patience * leg.polls + grace;
                     continue;
                 }
                 let unanswered = match leg.unanswered {
@@ -539,7 +541,9 @@ impl Sending {
                     }
                 }
             }
-            if quiet {
+            if quiet && key.1.is_none() && !grace.is_zero() {
+                courier.multicast_unhurried(Audience::of(transfer.waiting()), class, &transfer.poll(true));
+            } else if quiet {
                 transfer.poll_quietly(key, courier);
             }
             let bytes = (courier.cost_bytes - cost_before) as u64;
