@@ -332,10 +332,12 @@ impl Calendar {
 
     /// From then on, a claim that we hear may open our slot, or be answered with a sounding.
     pub fn needs_news_at(&self, is_sounder: bool) -> Option<Time> {
+        // The controller overshoots unless those that are asked for news answer at once.
+        if self.stretch.is_wire_slow() {
+            return Some(Time::ZERO);
+        }
         let at_best = self.slot.as_ref().map(|slot| self.opening(slot, slot.turn_at, 0));
-        // On a slow wire, the soundings that are asked for keep the controller quick.
-        let pause = if self.stretch.factor() > 1.0 { LISTEN } else { SOUNDING_INTERVAL };
-        let sounds_at = Time::from_micros((self.claimed_at + self.paced(pause)).max(0) as u64);
+        let sounds_at = Time::from_micros((self.claimed_at + self.paced(SOUNDING_INTERVAL)).max(0) as u64);
         at_best.into_iter().chain(is_sounder.then_some(sounds_at)).min()
     }
 

@@ -129,12 +129,17 @@ impl Outgoing {
         self.stamps.len() == fragments_in(self.len)
     }
 
-    /// This receiver's, if it has any, all have been sent that may be, and no repair waits.
+    /// This receiver's, if it has any, and all have been sent that may be. Repairs that wait may be another's.
     pub fn losses(&self, status: &Status) -> Option<Losses> {
-        let is_settled = self.backlog_bytes() == 0 && was_overtaken(self.last_stamp, status.seen);
+        let is_settled = self.stamps.len() >= self.limit && was_overtaken(self.last_stamp, status.seen);
         let mut lost = status.wanted.iter().take_while(|&index| is_settled && usize::from(index) < self.stamps.len());
         let (first, count) = (lost.next()?, 1 + lost.count());
         Some(Losses { first, count, is_total: count + 1 >= self.stamps.len() })
+    }
+
+    /// It tells one round of repair from the next.
+    pub fn last_stamp(&self) -> u64 {
+        self.last_stamp
     }
 
     pub fn repairs_waiting(&self) -> usize {

@@ -173,7 +173,7 @@ impl Transfer {
 
     fn note_losses(&mut self, node: NodeId, losses: Losses, courier: &mut Courier) {
         let Some(leg) = self.legs.get_mut(&node) else { return };
-        leg.stall.note_losses(losses, courier.now());
+        leg.stall.note_losses(losses, self.outgoing.last_stamp(), courier.now());
         if self.outgoing.len > PIECE_BYTES_MAX && leg.stall.take_path_is_suspect() {
             courier.suspect_path(node);
         }

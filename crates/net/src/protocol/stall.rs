@@ -46,6 +46,8 @@ impl Tries {
 #[derive(Default)]
 pub struct Stall {
     losses: Option<Losses>,
+    /// That after which we heard of them.
+    round: Option<u64>,
     /// The rounds of repair that have left the losses as they were.
     rounds: Tries,
     wasted_frames: usize,
@@ -62,13 +64,17 @@ impl Stall {
     }
 
     /// Takes what the receiver lacks after the message, or a round of repair.
-    pub fn note_losses(&mut self, losses: Losses, now: Time) {
+    pub fn note_losses(&mut self, losses: Losses, round: u64, now: Time) {
+        // A slow receiver answers several polls at once.
+        if self.round.replace(round) == Some(round) {
+            return;
+        }
         if self.losses == Some(losses) {
             self.rounds.add(now);
             self.wasted_frames += losses.count;
         } else {
             let wasted_frames = if losses.is_total { losses.count } else { 0 };
-            *self = Self { losses: Some(losses), wasted_frames, ..Self::default() };
+            *self = Self { losses: Some(losses), round: Some(round), wasted_frames, ..Self::default() };
         }
     }
 

@@ -19,6 +19,8 @@ const LONG_DELAY: Micros = 35_000;
 /// A longer gap between measurements is idleness.
 const STEP_MAX: Micros = 50_000;
 const FACTOR_MAX: f64 = 10.0;
+/// A passing queue leaves less.
+const SLOW_WIRE_FACTOR: f64 = 1.15;
 /// The queue is drained once the delay has been above its target for this long.
 const DRAIN_AFTER: Micros = 300_000;
 const DRAIN_TIME_MAX: Micros = 150_000;
@@ -55,6 +57,10 @@ impl Stretch {
     pub fn factor(&self) -> f64 {
         let lasting = if self.integral == 0.0 { 1.0 } else { self.integral.exp() };
         (lasting * (1.0 + self.error())).max(1.0)
+    }
+
+    pub fn is_wire_slow(&self) -> bool {
+        self.integral > SLOW_WIRE_FACTOR.ln()
     }
 
     pub fn is_draining(&self, now: Micros) -> bool {
