@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::stream::{self, BoxStream, SelectAll};
 use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 use xorcast_model::{Keeper, NodeId, Object, wire};
 use xorcast_net::{Airtime, Class, Lateness};
 
@@ -41,6 +41,8 @@ const STALLED_DISKS_WAIT: Duration = Duration::from_secs(30);
 const DISK_WAIT_MAX: Duration = Duration::from_secs(5);
 /// For boxes that show signs of life, and without which the object cannot be safe.
 const LAST_RESORT_WAIT: Duration = Duration::from_secs(60);
+/// Members that the put does without may still hear the object for so long.
+const OVERHEARING_TIME_MAX: Duration = Duration::from_secs(10);
 /// How often a wait looks at which boxes are down.
 const HEALTH_INTERVAL: Duration = Duration::from_millis(100);
 /// Only the last few are given up on in haste. On a busy segment many straggle, and so would those asked in their place.
@@ -154,7 +156,22 @@ impl<'a> Spread<'a> {
         tracing::debug!(bytes = self.object.bytes, ?first_answer, ?safe, took = ?self.started.elapsed(), top_ups, ?pending, "placed");
         self.object.placement.keepers.sort();
         self.turn.take().into_iter().for_each(|turn| turn.end(&self.object));
+        self.let_the_rest_overhear();
         Ok(self.object.clone())
+    }
+
+    /// To drop the multicast would take the object from members that are only late, and jobs would have to bring them its rows.
+    /// A voter that is late needs its time for the log.
+    fn let_the_rest_overhear(&mut self) {
+        let is_wanted = |node: &NodeId| {
+            self.object.placement.cell.members.contains(node) && !self.vault.0.shelf.policy.is_voter(*node)
+        };
+        let late = Vec::from_iter(self.pending.iter().copied().filter(is_wanted));
+        if self.content.topic.is_some() && !late.is_empty() {
+            let (count, answers) = (late.len(), std::mem::take(&mut self.answers));
+            let heard = answers.filter(move |it| std::future::ready(late.contains(&it.0))).take(count).count();
+            tokio::spawn(timeout(OVERHEARING_TIME_MAX, heard));
+        }
     }
 
     /// Gives a safe object further keepers: those of `targets` that answer in time.

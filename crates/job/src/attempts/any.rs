@@ -25,12 +25,13 @@ pub async fn ask_any<T, A: Future<Output = Outcome<T>>, D: Future>(
     Ok(race.run_pinging_after(is_due, |Attempt { node, .. }, _| ask(node)).await?.done.pop().flatten())
 }
 
-/// [`ask_any`] box of the segment. Those whose reply is not accepted have no answer yet, and are asked again in their turn.
-pub async fn ask_segment<R: Request, T, D: Future>(
+/// Asks one box of the segment, and the next too if that fails or `lags`. Those whose reply is not accepted have no answer
+/// yet, and are asked again in their turn.
+pub async fn ask_segment<R: Request, T, L: Future>(
     link: &Link,
     segment: SegmentId,
     request: &R,
-    is_due: impl Fn() -> D,
+    lags: impl Fn(NodeId) -> L,
     accept: impl Fn(R::Reply) -> Option<T>,
 ) -> Outcome<(NodeId, T)> {
     let mut boxes = Vec::from_iter(link.grid().nodes_on(segment));
@@ -44,12 +45,16 @@ pub async fn ask_segment<R: Request, T, D: Future>(
         accept(reply?).ok_or_else(|| Failure::of_box("the box has no answer yet"))
     };
     while failed.lock().len() < FAILURES_MAX && began.elapsed() < UNKNOWN_TIME_MAX {
+        // To give up on one that has only stalled would have every owner ask it.
+        link.outwait_stall(segment).await;
         let mut up = Vec::from_iter(boxes.lock().iter().copied().filter(|&it| link.is_up(it)));
         up.sort_by_cached_key(|&node| link.is_avoided(node));
         if up.is_empty() {
             break;
         }
-        if let Some(answer) = ask_any(link, up, &is_due, &ask).await? {
+        let race = Race::in_turn(link, vec![up.into()], true);
+        if let Some(answer) = race.run_watching(&lags, |Attempt { node, .. }, _| ask(node)).await?.done.pop().flatten()
+        {
             return Ok(answer);
         }
     }
@@ -59,7 +64,7 @@ pub async fn ask_segment<R: Request, T, D: Future>(
 
 #[cfg(test)]
 mod tests {
-    use std::future::{pending, ready};
+    use std::future::pending;
     use std::sync::Arc;
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -85,8 +90,11 @@ mod tests {
         network.pause(NodeId(8));
         let request = WhichCharters(Digest::of(b"series"));
         drop(
-            timeout(Duration::from_millis(300), ask_segment(&links[0], SegmentId(1), &request, || ready(()), Some))
-                .await,
+            timeout(
+                Duration::from_millis(300),
+                ask_segment(&links[0], SegmentId(1), &request, |it| links[0].straggles(it), Some),
+            )
+            .await,
         );
         asked.load(Relaxed)
     }

@@ -7,10 +7,10 @@ mod volley;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::future::{AbortHandle, abortable};
+use futures::future::{AbortHandle, OptionFuture, abortable};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tokio::time::{Instant, MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use xorcast_model::{JobError, NodeId};
 use xorcast_net::Link;
 
@@ -63,6 +63,16 @@ impl<'a> Race<'a> {
     pub async fn run_pinging_after<T, F: Future<Output = Outcome<T>>, D: Future>(
         self,
         is_due: impl Fn() -> D,
+        start: impl FnMut(Attempt, &BTreeSet<NodeId>) -> F,
+    ) -> Outcome<Finish<T>> {
+        let link = self.link;
+        self.run_watching(|node| is_due().map(drop).then(move |()| link.straggles(node)), start).await
+    }
+
+    /// Another box is asked once `lags` has resolved for an attempt's.
+    async fn run_watching<T, F: Future<Output = Outcome<T>>, L: Future>(
+        self,
+        lags: impl Fn(NodeId) -> L,
         mut start: impl FnMut(Attempt, &BTreeSet<NodeId>) -> F,
     ) -> Outcome<Finish<T>> {
         let Self { link, assignments, pings, .. } = self;
@@ -80,8 +90,11 @@ impl<'a> Race<'a> {
                     finish.mishaps.push(Mishap::StandIn { owner: owners[work], node });
                 }
                 let ending = start(attempt, attempts.stragglers()).map(move |it| Event::Ended(attempt, it));
-                let straggling = || is_due().map(drop).then(move |()| link.straggles(node));
-                let watch = pings.then(|| straggling().map(move |()| Event::Straggles(node)).right_future());
+                // Whatever has made the others late may do so to this box, so each is left alone for longer.
+                let patience = began.elapsed() * u32::from(node != owners[work]);
+                let (patience, lags) = (OptionFuture::from((!patience.is_zero()).then(|| sleep(patience))), &lags);
+                let lagging = patience.then(move |_| lags(node));
+                let watch = pings.then(|| lagging.map(move |_| Event::Straggles(node)).right_future());
                 for (event, handle) in [ending.left_future()].into_iter().chain(watch).map(abortable) {
                     events.push(event);
                     handles.entry(work).or_default().push(handle);

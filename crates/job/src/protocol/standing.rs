@@ -261,6 +261,8 @@ pub struct Announce {
     pub new_layers: Vec<Layer>,
     pub layering: Option<Vec<(Contents, Slots)>>,
     pub finality: Finality,
+    /// Those that have input, if the coordinator has said so.
+    pub segments: Option<Vec<SegmentId>>,
 }
 
 /// How likely an input is to be a window's last. Nothing but time depends on it.
@@ -307,7 +309,7 @@ pub struct Ask {
     pub known: Contents,
     /// With the new layers' rows for this crew, if they are few.
     pub crew: Option<u16>,
-    /// It is asked only once, so a box that has yet to hear of that input holds it for longer.
+    /// It is asked only once, so even a box that lacks the charter holds it.
     pub is_round: bool,
 }
 

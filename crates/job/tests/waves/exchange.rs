@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_model::*;
+use xorcast_vault::Purpose;
 
 use crate::cluster::*;
 use crate::open::*;
@@ -48,6 +49,71 @@ async fn a_box_that_lags_at_the_close_leaves_the_job_only_its_own_file() {
     let stats = open.job().await;
     let [reduced, reused] = ["results_reduced", "results_reused"].map(|name| counted(&stats, name));
     assert!(reduced * 4 < reused, "{stats:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_is_late_with_its_last_files_is_neither_polled_nor_pinged() {
+    let mut open = Open::closed(&Vec::from_iter(32..40)).await;
+    let calls = Arc::new(AtomicUsize::new(0));
+    for node in (32..40).map(NodeId) {
+        open.cluster.network.intercept(node, |service, handler| {
+            let calls = calls.clone();
+            Arc::new(move |from, request| {
+                calls.fetch_add(usize::from(from.0 < 32 && [8, 30, 31, 54].contains(&service.0)), Relaxed);
+                handler(from, request)
+            })
+        });
+    }
+    sleep(Duration::from_secs(3)).await;
+    open.deliver(32..40, 300).await;
+    sleep(Duration::from_secs(1)).await;
+    // For each other crew, the question may have come before the count began. Then a neighbour is asked when it has cut.
+    assert!(calls.load(Relaxed) <= 2 * 4, "{calls:?}");
+    let stats = open.job().await;
+    assert!(stats.seconds["shuffle"] < 0.02, "{stats:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delegate_that_a_put_has_done_without_still_overhears_the_file() {
+    let mut open = Open::closed(&[18]).await;
+    open.cluster.network.intercept(NodeId(23), |service, handler| {
+        Arc::new(move |from, request| {
+            let (handler, delay) = (handler.clone(), Duration::from_secs((service.0 == 32).into()));
+            Box::pin(sleep(delay).then(move |()| handler(from, request)))
+        })
+    });
+    let rows = Vec::from_iter((0..ROWS_PER_FILE as u32).map(|it| (it % 300, it.into())));
+    let (chunks, purpose) = (xorcast_toy::chunks(&rows), Purpose::Input { window: Window { start_unix_s: 0 } });
+    let put = open.cluster.boxes[18].vault.put_by(chunks, purpose, None, Some(Digest::of(b"topic")), true);
+    let object = put.await.unwrap();
+    assert!(object.placement.keepers.iter().all(|it| it.node != NodeId(23)));
+    open.cluster.objects.push(object);
+    open.cluster.rows.extend(rows);
+    sleep(Duration::from_secs(4)).await;
+    let stats = open.job().await;
+    assert_eq!(["shuffle_sent", "pulled_in_cell"].map(|name| counted(&stats, name)), [0; 2], "{stats:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_lagged_in_the_only_round_is_not_left_out_of_the_work_ahead() {
+    let closes_at = Instant::now() + Duration::from_secs(60);
+    let mut open =
+        Open { closes_at: Some(closes_at), ..Open::start(Setup { per_segment: 8, s: 4, ..WIDE }, "group").await };
+    for node in (32..40).map(NodeId) {
+        open.cluster.network.intercept(node, |service, handler| {
+            Arc::new(move |from, request| {
+                let (handler, lags) = (handler.clone(), service.0 == 30 && Instant::now() < closes_at);
+                Box::pin(sleep(Duration::from_secs(10) * u32::from(lags)).then(move |()| handler(from, request)))
+            })
+        });
+    }
+    open.round().await;
+    tokio::time::sleep_until(closes_at).await;
+    open.deliver(0..40, 300).await;
+    sleep(Duration::from_secs(3)).await;
+    let (spec, calls) = (open.spec(), open.cluster.calls_across());
+    open.cluster.check(9, "group", spec).await;
+    assert_eq!(calls.lock().iter().filter(|it| [30, 31, 54].contains(it)).count(), 0);
 }
 
 #[tokio::test(start_paused = true)]

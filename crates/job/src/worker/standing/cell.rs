@@ -88,6 +88,10 @@ async fn carry_out(
         false if task.is_round || briefing.borrower.is_some() || standing.hearing.borrow().is_open() => Finality::Open,
         false => Finality::Pinned,
     };
+    if !terms.is_ahead && briefing.borrower.is_none() {
+        let segments = announce.segments.insert(input.keys().copied().collect());
+        standing.hearing.send_modify(|it| it.expect_segments(segments.clone()));
+    }
     if let Some((listing, &whole)) = listing.as_ref().zip(input.get(&own)) {
         let knows = |whole| standing.layerings.borrow().own_layering(own, whole).is_some();
         if !knows(whole) && !knows(listing.base) {
@@ -145,14 +149,21 @@ async fn carry_out(
 
 /// Takes in what each segment says is its last layer, and reduces. If the job pins just that, it finds the answer here.
 async fn work_ahead(worker: &Arc<Shared>, standing: &Standing, task: &Task, crew: u16) -> Outcome<()> {
-    let Some(before) = worker.caches.bundles.latest_input(standing.id, crew) else { return Ok(()) };
-    let wanted = before.keys().map(|&it| (it, None)).collect();
+    let (own, segments) = (worker.segment()?, standing.hearing.borrow().segments().to_vec());
+    // What no round has taken in and nobody has overheard is left to the job's coded waves.
+    if worker.caches.bundles.latest_input(standing.id, crew).is_none() {
+        let whole = standing.layerings.borrow().latest(own).0;
+        let layers = standing.layerings.borrow().own_layering(own, whole);
+        for layer in layers.unwrap_or_default() {
+            let Some(_) = worker.overheard(standing, &layer).await else { return Ok(()) };
+        }
+    }
+    let wanted = segments.iter().map(|&it| (it, None)).collect();
     let brought = exchange::import(worker, standing, &Task { is_urgent: true, ..*task }, crew, wanted).await?;
     let (last, finality) = { (standing.layerings.borrow().last.clone(), standing.layerings.borrow().finality) };
     let last_of = |segment| Some((segment, *brought.input.get(&segment).or(last.get(&segment))?));
-    let Some(input) =
-        before.into_keys().map(last_of).collect::<Option<Input>>().filter(|_| finality != Finality::Pinned)
-    else {
+    let input = segments.into_iter().map(last_of).collect::<Option<Input>>();
+    let Some(input) = input.filter(|it| it.contains_key(&own) && finality != Finality::Pinned) else {
         return Ok(());
     };
     let reducing = async || {

@@ -3,6 +3,9 @@
 //!
 //! Nor does it wait long for its last few boxes, since every other segment waits for it. Their files become a small layer of the job.
 //!
+//! A segment whose files come far slower than its air would bring them is *late*. All its boxes lag then, so it pings none of them,
+//! and it waits longer for the last: to serve every other segment twice would cost it more.
+//!
 //! It is a guess at what the job will pin. Results go by their input, so a wrong guess costs only the time to add the difference.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,8 +13,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout, timeout_at};
-use xorcast_model::{Digest, Keeper, NodeId, Shuffle, wire};
-use xorcast_net::Class;
+use xorcast_model::{Digest, Keeper, NodeId, SegmentId, Shuffle, wire};
+use xorcast_net::{Class, Link};
 use xorcast_vault::Broadcast;
 
 use super::state::Standing;
@@ -31,6 +34,9 @@ const HEALTH_INTERVAL: Duration = Duration::from_millis(250);
 /// Of so many boxes, one may lag.
 const BOXES_PER_LAGGARD: usize = 8;
 const LAGGARD_GRACE: Duration = Duration::from_millis(100);
+/// Beyond their airtime, a sound segment needs less for its last files.
+const PARSING_TIME_MAX: Duration = Duration::from_millis(300);
+const LATENESS_MAX: Duration = Duration::from_secs(2);
 /// So many members give the order, since any of them may fail at the close.
 const CALLERS: usize = 3;
 /// A file that two layers have left out was never listed.
@@ -43,8 +49,12 @@ const UNCUT_MAX: usize = 512;
 #[derive(Default)]
 pub struct Hearing {
     closes_at: Option<Instant>,
-    /// When each last delivered.
-    origins: BTreeMap<NodeId, Instant>,
+    /// When each last delivered, and how many bytes.
+    origins: BTreeMap<NodeId, (Instant, u64)>,
+    /// With most of its last files.
+    lateness: Duration,
+    /// Those that the coordinator's last order had.
+    segments: Vec<SegmentId>,
     /// Those that are in no layer, each with how many have been cut since.
     uncut: BTreeMap<Contents, (Entry, u8)>,
     /// The layers that were cut from what a neighbour had heard, and until when their files may still come.
@@ -57,6 +67,33 @@ impl Hearing {
         self.closes_at = self.closes_at.into_iter().chain([Instant::now() + time]).min();
     }
 
+    pub fn expect_segments(&mut self, segments: Vec<SegmentId>) {
+        self.segments = segments;
+    }
+
+    pub fn segments(&self) -> &[SegmentId] {
+        &self.segments
+    }
+
+    pub fn is_late(&self) -> bool {
+        !self.lateness.is_zero()
+    }
+
+    /// What it has heard before tells a box whom to wait for. If that is nothing, it waits for all.
+    fn expect_origins(&mut self, closes_at: Instant, neighbours: Vec<NodeId>) {
+        if self.origins.values().all(|it| is_new(it.0, closes_at))
+            && let Some(before) = closes_at.checked_sub(2 * EARLINESS_MAX)
+        {
+            neighbours.into_iter().for_each(|node| _ = self.origins.entry(node).or_insert((before, 0)));
+        }
+    }
+
+    fn note_lateness(&mut self, link: &Link, closes_at: Instant) {
+        let bytes = self.origins.values().filter(|it| is_new(it.0, closes_at)).map(|it| it.1).sum();
+        let due = link.airtime(link.grid().segment_of(link.id()), bytes) + PARSING_TIME_MAX.mul_f64(link.slowness());
+        self.lateness = closes_at.elapsed().saturating_sub(due).min(LATENESS_MAX);
+    }
+
     pub fn is_open(&self) -> bool {
         self.closes_at.is_some_and(|at| Instant::now() + EARLINESS_MAX < at)
     }
@@ -66,7 +103,7 @@ impl Hearing {
     }
 
     pub fn note(&mut self, input: u16, &Broadcast { origin, object, .. }: &Broadcast<'_>) {
-        self.origins.insert(origin, Instant::now());
+        self.origins.insert(origin, (Instant::now(), object.bytes));
         let mut entry = Entry { input, object: object.clone(), lacking: 0 };
         // A member that has not kept its part after all fetches it, as one that has lost it does.
         let placement = &mut entry.object.placement;
@@ -93,11 +130,15 @@ impl Hearing {
     }
 
     fn has_heard_all_but(&self, few: usize, closes_at: Instant, is_up: impl Fn(NodeId) -> bool) -> bool {
-        let is_new = |at: Instant| at + EARLINESS_MAX >= closes_at;
-        let is_awaited =
-            |&(&node, &at): &(&NodeId, &Instant)| !is_new(at) && at + SILENCE_MAX > closes_at && is_up(node);
-        self.origins.values().any(|&at| is_new(at)) && self.origins.iter().filter(is_awaited).count() <= few
+        let is_awaited = |&(&node, &(at, _)): &(&NodeId, &(Instant, u64))| {
+            !is_new(at, closes_at) && at + SILENCE_MAX > closes_at && is_up(node)
+        };
+        self.origins.values().any(|it| is_new(it.0, closes_at)) && self.origins.iter().filter(is_awaited).count() <= few
     }
+}
+
+fn is_new(heard_at: Instant, closes_at: Instant) -> bool {
+    heard_at + EARLINESS_MAX >= closes_at
 }
 
 pub async fn run(worker: Arc<Shared>, standing: Arc<Standing>) -> Option<()> {
@@ -108,8 +149,8 @@ pub async fn run(worker: Arc<Shared>, standing: Arc<Standing>) -> Option<()> {
             break closes_at;
         }
     };
-    // Only what it has heard before tells a box whom to wait for.
-    hearing.borrow().origins.values().any(|&at| at + EARLINESS_MAX < closes_at).then_some(())?;
+    let neighbours = worker.neighbours().ok()?;
+    standing.hearing.send_modify(|it| it.expect_origins(closes_at, neighbours));
     let is_open = || standing.layerings.borrow().finality != Finality::Pinned && closes_at.elapsed() < WAIT_MAX;
     let until_heard = |few| {
         let mut hearing = hearing.clone();
@@ -120,12 +161,15 @@ pub async fn run(worker: Arc<Shared>, standing: Arc<Standing>) -> Option<()> {
         }
     };
     let (few, grace) = (hearing.borrow().origins.len() / BOXES_PER_LAGGARD, LAGGARD_GRACE.mul_f64(link.slowness()));
-    tokio::select! { biased; () = until_heard(0) => {}, () = until_rest_lag(closes_at, until_heard(few), grace) => {} }
+    until_heard(few).await;
+    standing.hearing.send_modify(|it| it.note_lateness(link, closes_at));
+    let lateness = hearing.borrow().lateness;
+    tokio::select! { biased; () = until_heard(0) => {}, () = until_rest_lag(closes_at, async {}, grace + lateness) => {} }
     let delegates = delegation(link, &worker.neighbours().ok()?);
     (is_open() && delegates.neighbours.iter().take(CALLERS).any(|&it| it == link.id())).then_some(())?;
     let order = &order(&worker, &standing)?;
     let ask = |Attempt { node, .. }, _: &_| call(link, node, Class::Control, order);
-    timeout(WAIT_MAX, Race::in_turn(link, vec![delegates], true).run(ask)).await.ok().map(drop)
+    timeout(WAIT_MAX, Race::in_turn(link, vec![delegates], lateness.is_zero()).run(ask)).await.ok().map(drop)
 }
 
 fn order(worker: &Shared, standing: &Standing) -> Option<Order> {

@@ -24,7 +24,7 @@ use super::rows;
 use super::state::Standing;
 use crate::attempts::{Assignment, Attempt, Race, Tolerance, ask_segment, delegation};
 use crate::contents::{Contents, difference};
-use crate::lag::until_segments_lag;
+use crate::lag::{until_rest_lag, until_segments_lag};
 use crate::protocol::*;
 use crate::worker::Shared;
 use crate::worker::imports::until_most_have;
@@ -40,37 +40,41 @@ const SEGMENTS_PER_IMPORTER: usize = 8;
 const BATCH_TIME_MAX: Duration = Duration::from_millis(150);
 const TOLERANCE: Tolerance = Tolerance { factor: 3.0, grace: Duration::from_secs(1) };
 const PING_DELAY_MIN: Duration = Duration::from_millis(50);
-/// A box that has yet to hear of an input holds the question so long. Then another is asked.
+/// A box that lacks what its neighbours may have holds the question so long. Then another is asked.
 const HOLD: Duration = Duration::from_millis(250);
-/// Every segment asks every other, so to ask often would fill the air of one that is late with its order.
-const ROUND_PATIENCE: Duration = Duration::from_secs(5);
+/// For a segment to cut its layer. Every segment asks every other, so to ask often would keep a late one down.
+const CUT_HOLD: Duration = Duration::from_secs(5);
 /// Before a box is pinged, unless a result waits.
 pub const PATIENCE: Duration = Duration::from_secs(1);
 /// As much goes out as comes in, and what comes in is multicast.
 const AIRTIME_PER_BYTE: u32 = 3;
 
-/// The layers of this segment's input, if they are announced soon, or within the `patience` while the window is open.
+/// The layers of this segment's input, if they are announced soon, or within the `patience`. A round's ends with the window.
 async fn announced(
     standing: &Standing,
     segment: SegmentId,
     wanted: Option<Contents>,
-    patience: Duration,
+    (patience, is_round): (Duration, bool),
 ) -> Option<(Contents, Layering)> {
     let find = |known: &Layerings| {
         let whole = wanted.or_else(|| known.last.get(&segment).copied())?;
         known.own_layering(segment, whole).and(known.get(segment, whole)).map(|layers| (whole, layers))
     };
     let mut known = standing.layerings.subscribe();
-    _ = timeout(patience, known.wait_for(|it| it.finality != Finality::Open || find(it).is_some()).map(drop)).await;
+    let is_settled = |it: &Layerings| is_round && it.finality != Finality::Open || find(it).is_some();
+    _ = timeout(patience, known.wait_for(is_settled).map(drop)).await;
     find(&*timeout(HOLD, known.wait_for(|it| find(it).is_some())).await.ok()?.ok()?)
 }
 
 pub async fn answer(worker: Arc<Shared>, request: Ask) -> Outcome<Option<Delivery>> {
     let Ask { charter, wanted, known, crew, is_round } = request;
-    let patience = ROUND_PATIENCE.mul_f64(worker.env.link.slowness()) * u32::from(is_round);
-    let Ok(standing) = worker.standings.get_within(charter, patience + HOLD).await else { return Ok(None) };
+    let patience = CUT_HOLD.mul_f64(worker.env.link.slowness());
+    let charter_wait = HOLD + patience * u32::from(is_round);
+    let Ok(standing) = worker.standings.get_within(charter, charter_wait).await else { return Ok(None) };
     let segment = worker.segment()?;
-    let Some((whole, layering)) = announced(&standing, segment, wanted, patience).await else { return Ok(None) };
+    let Some((whole, layering)) = announced(&standing, segment, wanted, (patience, is_round)).await else {
+        return Ok(None);
+    };
     let before = standing.layerings.borrow().get(segment, known);
     let (removed, added) = difference(before.as_deref().unwrap_or_default(), &layering);
     let (base, names) = match before.is_some() && removed.is_empty() {
@@ -83,6 +87,15 @@ pub async fn answer(worker: Arc<Shared>, request: Ask) -> Outcome<Option<Deliver
         .map(|crew| standing.crew(crew))
         .transpose()?
         .filter(|crew| rows_come_along(&worker.env.link, &standing, crew, bytes));
+    // A neighbour has the files that this box still waits for.
+    let is_awaited = |layer: &&Arc<OwnLayer>| {
+        standing.hearing.borrow().is_awaited_until(layer.name).is_some_and(|it| it > Instant::now() + HOLD)
+    };
+    for layer in Vec::from_iter(added.iter().filter(|_| crew.is_some()).filter(is_awaited)) {
+        if timeout(HOLD, worker.heard(&standing, layer)).await.is_err() {
+            return Ok(None);
+        }
+    }
     let cut =
         crew.iter().flat_map(|crew| added.iter().map(|layer| rows::for_crew(&worker, &standing, layer, &crew.shares)));
     let mut rows = try_join_all(Vec::from_iter(cut)).await?;
@@ -130,15 +143,37 @@ pub async fn layering(worker: &Shared, standing: &Standing, segment: SegmentId, 
         return Ok(layering);
     }
     if segment == worker.segment()?
-        && let Some((_, layering)) = announced(standing, segment, Some(wanted), Duration::ZERO).await
+        && let Some((_, layering)) = announced(standing, segment, Some(wanted), (Duration::ZERO, false)).await
     {
         return Ok(layering);
     }
     let ask =
         Ask { charter: standing.id, wanted: Some(wanted), known: Contents::default(), crew: None, is_round: false };
-    let (_, delivery) = ask_segment(&worker.env.link, segment, &ask, || sleep(HOLD), |it| it).await?;
+    let link = &worker.env.link;
+    let lags = |node| until_overtaken(link, node, ask, sleep(HOLD), Duration::ZERO).boxed();
+    let (_, delivery) = ask_segment(link, segment, &ask, lags, |it| it).await?;
     keep(worker, standing, None, vec![delivery]).await?;
     known().ok_or_else(|| Failure::of_box("a segment's layers do not add up to its input"))
+}
+
+/// Resolves once a box that holds the question lags behind its own segment. While that has not cut, no other box would do
+/// better, and pings would only delay it. So a neighbour is asked when it has, with no rows.
+async fn until_overtaken(link: &Link, node: NodeId, ask: Ask, is_due: impl Future, airtime: Duration) {
+    is_due.await;
+    let (grid, began) = (link.grid(), Instant::now());
+    let mut others = Vec::from_iter(grid.segment_of(node).into_iter().flat_map(|it| grid.nodes_on(it)));
+    others.retain(|&it| it != node);
+    others.sort_by_cached_key(|&it| (link.is_avoided(it), it < node));
+    let is_cut = async {
+        for other in others {
+            if let Ok(Some(_)) = call(link, other, Class::Control, &Ask { crew: None, ..ask }).await {
+                break;
+            }
+        }
+    };
+    until_rest_lag(began, is_cut, Duration::ZERO).await;
+    // It may have missed the news.
+    drop(timeout(began.elapsed() + airtime + PATIENCE, link.straggles(node)).await);
 }
 
 /// What this box has been delivered of the segment, if that is what is wanted.
@@ -207,7 +242,8 @@ pub async fn import(
     // A segment that is late with its order or its last files makes no importer late.
     let tolerance =
         if is_round || parts.iter().flatten().any(|it| it.1.is_none()) { Tolerance::ENDLESS } else { TOLERANCE };
-    let race = Race { link, assignments, has_stand_ins: true, tolerance, pings: is_urgent, is_input_alike: true };
+    let pings = is_urgent && !standing.hearing.borrow().is_late();
+    let race = Race { link, assignments, has_stand_ins: true, tolerance, pings, is_input_alike: true };
     let ask = |Attempt { work, node }, _: &_| {
         let (charter, wanted, airtime) = (standing.id, parts[work].clone(), airtime * AIRTIME_PER_BYTE);
         let request = Bring { charter, crew, wanted, airtime, is_urgent, is_round };
@@ -238,7 +274,8 @@ pub async fn bring(worker: Arc<Shared>, delegate: NodeId, request: Bring) -> Out
     // So one for a last layer that is not cut yet must make way for an order that names its input.
     let is_named = wanted.iter().any(|it| it.1.is_some());
     let named_before = standing.named_brings.fetch_add(is_named.into(), Relaxed);
-    let must_make_way = || !is_named && standing.named_brings.load(Relaxed) != named_before;
+    let is_pinned = || standing.layerings.borrow().finality == Finality::Pinned;
+    let must_make_way = || !is_named && (is_pinned() || standing.named_brings.load(Relaxed) != named_before);
     let accept = |reply: Option<Delivery>| (reply.is_some() || is_round || must_make_way()).then_some(reply);
     let fetch = async |&(segment, wanted): &(SegmentId, Option<Contents>)| {
         let turn = standing.asking.take((crew, segment)).await;
@@ -247,9 +284,10 @@ pub async fn bring(worker: Arc<Shared>, delegate: NodeId, request: Bring) -> Out
             Ask { charter, wanted, known, crew: Some(crew), is_round },
             has(&standing.layerings.borrow(), crew, (segment, wanted)),
         );
+        let lags = |node| until_overtaken(link, node, ask, is_due(wanted.is_none()), airtime).boxed();
         let answer = match had {
             Some(whole) => Ok((whole, None)),
-            None => ask_segment(link, segment, &ask, || is_due(wanted.is_none()), accept).await.and_then(|(_, it)| {
+            None => ask_segment(link, segment, &ask, lags, accept).await.and_then(|(_, it)| {
                 it.map(|it| (it.whole, Some(it)))
                     .ok_or_else(|| Failure::of_box("the segment has not cut that layer yet"))
             }),

@@ -14,7 +14,7 @@ use xorcast_model::engine::{Query, Slots};
 use xorcast_model::{Digest, SegmentId, wire};
 use xorcast_vault::Broadcast;
 
-use super::maps::decoded_bytes_max;
+use super::maps::{Heard, decoded_bytes_max};
 use super::state::Standing;
 use crate::batches::Dealing;
 use crate::contents::{Contents, take_all};
@@ -286,18 +286,24 @@ impl Shared {
         Ok(stage)
     }
 
-    /// All of its map output, if this box has overheard every object and could afford to map it.
-    pub(super) async fn overheard(&self, standing: &Standing, layer: &OwnLayer) -> Option<MapOutput> {
-        let (StandingSpec { key, has_slots, .. }, planner) = (standing.charter.standing, &standing.planner);
+    /// Each object with its input, if this box has overheard them all.
+    pub(super) async fn heard(&self, standing: &Standing, layer: &OwnLayer) -> Option<Vec<(u16, Arc<Heard>)>> {
+        let key = standing.charter.standing.key;
         let heard = |&(input, object)| Some((input, self.caches.overheard.get((key, input, object))?));
         let mut hearing = standing.hearing.subscribe();
         let awaited_until = hearing.borrow().is_awaited_until(layer.name);
-        let heard: Vec<_> = loop {
+        loop {
             match layer.objects.iter().map(heard).collect() {
-                Some(heard) => break heard,
+                Some(heard) => return Some(heard),
                 None => timeout_at(awaited_until?, hearing.changed()).await.ok()?.ok()?,
             }
-        };
+        }
+    }
+
+    /// All of its map output, if this box has overheard every object and could afford to map it.
+    pub(super) async fn overheard(&self, standing: &Standing, layer: &OwnLayer) -> Option<MapOutput> {
+        let (StandingSpec { has_slots, .. }, planner) = (standing.charter.standing, &standing.planner);
+        let heard = self.heard(standing, layer).await?;
         let engine = planner.engine().await.ok()?;
         let bytes_max = decoded_bytes_max(&planner.env, standing.hearing.borrow().has_closed());
         let maps =

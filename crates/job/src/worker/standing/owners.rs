@@ -70,7 +70,7 @@ pub async fn reduce(
         assignments: owners(worker, standing, task, crew)?.into_iter().zip(shares).map(assignment).collect(),
         has_stand_ins: true,
         tolerance: if task.is_urgent { JOB_TOLERANCE } else { ROUND_TOLERANCE },
-        pings: task.is_urgent,
+        pings: task.is_urgent && !standing.hearing.borrow().is_late(),
         is_input_alike: true,
     };
     let room = &parking_lot::Mutex::new(RESULT_BYTES_MAX);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::oneshot;
 use xorcast_model::engine::{Slots, TokenRange};
 use xorcast_model::{Blob, NodeId, SegmentId};
@@ -89,7 +89,8 @@ impl Taker<'_> {
         let (link, count) = (&self.worker.env.link, layers.len());
         let request = PullLayers { charter: self.standing.id, share: self.share, layers, slots };
         let patience = self.crew_airtime()? + if self.is_urgent { URGENT_PATIENCE } else { PATIENCE };
-        let (server, portions) = ask_segment(link, segment, &request, || pulls.until_few_lag(patience), Some).await?;
+        let lags = |node| pulls.until_few_lag(patience).then(move |()| link.straggles(node)).boxed();
+        let (server, portions) = ask_segment(link, segment, &request, lags, Some).await?;
         pulls.note_answer();
         if portions.len() != count {
             return Err(Failure::of_box("an answer is for other layers"));
@@ -198,9 +199,6 @@ pub async fn for_crew(
     if let Some(output) = worker.overheard(standing, layer).await {
         standing.learn(|known| known.narrow(layer.name, output.slots()));
         return cut(standing, output, shares).await;
-    }
-    if standing.hearing.borrow().is_awaited_until(layer.name).is_some() {
-        return Err(Failure::of_box("the box has missed a file that its neighbours have overheard"));
     }
     let (stage, parts) = (worker.layer_stage(layer).await?, shares.iter().map(|it| it.len() as u32).collect());
     let wanted = Wanted { ranges: shares.concat(), parts, ..wanted_of(standing, &stage, worker.env.link.id(), &[]) };

@@ -378,17 +378,19 @@ impl Announce {
             new_layers: Vec::new(),
             layering: None,
             finality: Finality::Open,
+            segments: None,
         }
     }
 }
 
 pub async fn hear(worker: Arc<Shared>, delegate: NodeId, request: Announce) -> Outcome<()> {
-    let Announce { id, charter, briefing, new_layers, layering, finality } = request;
+    let Announce { id, charter, briefing, new_layers, layering, finality, segments } = request;
     let standing = match charter {
         Some(charter) => worker.adopt_charter(charter)?,
         None => worker.standing(id, delegate).await?,
     };
     worker.heed(&standing, &briefing)?;
+    segments.into_iter().for_each(|it| standing.hearing.send_modify(|hearing| hearing.expect_segments(it)));
     let Some(layering) = layering else { return Ok(()) };
     let layers: Vec<_> = new_layers.into_iter().map(OwnLayer::open).try_collect()?;
     if !layers.is_empty() && finality == Finality::Open {
