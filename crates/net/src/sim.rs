@@ -137,6 +137,7 @@ struct Port {
     is_dozing: bool,
     /// For something in its inbox.
     is_woken: bool,
+    wakes: u64,
     wake: Arc<Notify>,
 }
 
@@ -246,8 +247,10 @@ impl Network {
         let identity = Identity { node, incarnation, first_counter: state.random.random::<u64>() >> 1 };
         let shared = Shared::new(identity, state.topology.clone(), &Self::keys()).expect("the box is in the grid");
         let (link, wake) = (Arc::downgrade(&shared), Arc::new(Notify::new()));
-        let (inbox, paused, is_dozing, is_woken) = Default::default();
-        state.ports.insert(node, Port { incarnation, link, inbox, paused, is_dozing, is_woken, wake: wake.clone() });
+        let (inbox, paused, is_dozing, is_woken, wakes) = Default::default();
+        state
+            .ports
+            .insert(node, Port { incarnation, link, inbox, paused, is_dozing, is_woken, wakes, wake: wake.clone() });
         let processor = Processor::current();
         tokio::spawn(shared.clone().pump(Memory { network: self.clone(), node, incarnation, wake, processor }));
         Link::new(shared, Addresses::default())
@@ -364,6 +367,11 @@ impl Network {
 
     pub fn traffic(&self, segment: SegmentId) -> SegmentTraffic {
         self.0.lock().channels.get(&segment).map_or_else(SegmentTraffic::default, |channel| channel.traffic)
+    }
+
+    /// How often the box's link has run.
+    pub fn wakes(&self, node: NodeId) -> u64 {
+        self.0.lock().ports.get(&node).map_or(0, |port| port.wakes)
     }
 
     /// Of every frame that has been sent, with its time.
@@ -607,7 +615,7 @@ impl Driver for Memory {
                 if let Some(processor) = &self.processor {
                     port.inbox.iter().for_each(|(datagram, _)| charge_for_arrival(processor, datagram));
                 }
-                port.is_woken = false;
+                (port.is_woken, port.wakes) = (false, port.wakes + 1);
                 let received = |(datagram, at): (_, Instant)| Received { datagram, waited: at.elapsed() };
                 return datagrams.extend(port.inbox.drain(..).map(received));
             }

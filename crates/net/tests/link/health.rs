@@ -3,7 +3,7 @@ use std::collections::BTreeSet;
 use super::*;
 
 /// The milliseconds until all of `watchers` see exactly these boxes as down.
-async fn until_down(watchers: &[Link], down: &[NodeId]) -> u128 {
+pub async fn until_down(watchers: &[Link], down: &[NodeId]) -> u128 {
     let expected: BTreeSet<_> = down.iter().copied().collect();
     let watch = async {
         for link in watchers.iter().filter(|link| !expected.contains(&link.id())) {

@@ -4,6 +4,7 @@ mod cables;
 mod calls;
 mod chaos;
 mod crowds;
+mod dozing;
 mod drivers;
 mod flow;
 mod health;
