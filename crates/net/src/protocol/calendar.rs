@@ -50,6 +50,8 @@ const LISTEN: Micros = 3_000;
 const TIE: Micros = 1_500;
 /// A box that has not claimed for this long is not busy.
 const IDLE: Micros = 150_000;
+/// A longer silence of all is no stall.
+const STALL_MAX: Micros = 500_000;
 /// While the segment is in use, its first few boxes make an empty claim this often. That gives a lone sender news,
 /// and everyone a measure of the queue.
 const SOUNDING_INTERVAL: Micros = 25_000;
@@ -58,6 +60,8 @@ pub const SOUNDERS: u8 = 3;
 pub const SOUNDERS_MAX: u8 = 16;
 /// With no newer claim than this, we do not know who is sending.
 const NEWS_AGE_MAX: Micros = 70_000;
+/// Fewer may lie on both sides of a stall.
+const UNHEARD_CLAIMS_MIN: u32 = 4;
 /// Unbooked airtime is announced, and unused airtime forgotten, beyond this.
 const SLACK_BYTES: i64 = 8_000;
 /// Airtime that was used without a slot is booked no further ahead than this. No queue is as long, so the rest was
@@ -86,6 +90,16 @@ struct Neighbour {
     slot: Option<(Micros, Micros)>,
     spraying: Option<Spraying>,
     backlog: Option<Urgency>,
+    /// It has more to send, and no silence has been put down to a stall yet.
+    may_stall: bool,
+}
+
+impl Neighbour {
+    /// A box is done, slow or dead only if claims from well after its slot have come through, and none of its own.
+    /// One that claimed together with others cannot have known that its turn is up to a round later than it said.
+    fn is_expected(&self, news_at: Micros, round: Micros) -> bool {
+        self.slot.is_some_and(|(at, _)| news_at < at + round / 2 + if self.backlog.is_some() { round } else { 0 })
+    }
 }
 
 /// What a box would like to send.
@@ -128,6 +142,8 @@ pub struct Calendar {
     neighbours: FxHashMap<NodeId, Neighbour>,
     /// When the newest claim that we have heard was made.
     news_at: Micros,
+    /// Ours, for slots.
+    claims_since_news: u32,
     slot: Option<Slot>,
     urgent: Urgent,
     /// All that we have booked and may use by now. Less our cost so far, it is what we may still send.
@@ -171,6 +187,7 @@ impl Calendar {
             full_until: 0,
             neighbours: FxHashMap::default(),
             news_at: -IDLE,
+            claims_since_news: 0,
             slot: None,
             urgent: Urgent::default(),
             paid_bytes: 0,
@@ -263,6 +280,7 @@ impl Calendar {
             slot: None,
             spraying: None,
             backlog: None,
+            may_stall: false,
         });
         let (elapsed, unheard) = (their_clock - neighbour.claimed_at, claim.total.wrapping_sub(neighbour.total));
         if elapsed < 0 || elapsed < long_ago && (unheard as i32) < 0 {
@@ -271,10 +289,10 @@ impl Calendar {
         neighbour.offset = (neighbour.offset + elapsed / CLOCK_DRIFT).min(arrived_at - their_clock);
         (neighbour.claimed_at, neighbour.total) = (their_clock, claim.total);
         let at = their_clock + neighbour.offset;
-        self.news_at = self.news_at.max(at);
-        if claim.is_for_slot {
+        self.note_news(at);
+        if let Some(neighbour) = self.neighbours.get_mut(&from).filter(|_| claim.is_for_slot) {
             (neighbour.slot, neighbour.spraying) = (Some((at + ahead, airtime)), claim.spraying);
-            neighbour.backlog = claim.backlog;
+            (neighbour.backlog, neighbour.may_stall) = (claim.backlog, claim.backlog.is_some());
         }
         // What we missed long ago has long been sent.
         let booked = if elapsed < long_ago { Micros::from(unheard).min(airtime + round) } else { airtime };
@@ -299,6 +317,19 @@ impl Calendar {
         }
     }
 
+    /// A silence of all counts against no box that had more to send. The whole segment may have been kept from running.
+    fn note_news(&mut self, at: Micros) {
+        let (silence, round) = (at - self.news_at, self.paced(ROUND));
+        if (round / 2..self.paced(STALL_MAX)).contains(&silence) {
+            for it in self.neighbours.values_mut().filter(|it| it.may_stall && it.is_expected(self.news_at, round)) {
+                (it.slot, it.may_stall) = (it.slot.map(|(start, airtime)| (start + silence, airtime)), false);
+            }
+        }
+        if silence > 0 {
+            (self.news_at, self.claims_since_news) = (at, 0);
+        }
+    }
+
     /// Our answer to a neighbour's claim, given our rank among the boxes that are up.
     pub fn sound(&mut self, now: Time, heard: Claim, rank: u8) -> Option<Claim> {
         let (now, is_sounder) = (micros(now), rank < SOUNDERS && heard.is_for_slot);
@@ -318,7 +349,7 @@ impl Calendar {
     /// Several claims in a row have asked for news in vain.
     pub fn is_unheard(&self) -> bool {
         let is_long_ago = |since: Micros| self.claimed_at - since.max(self.news_at) > self.paced(2 * NEWS_AGE_MAX);
-        self.boxes > 1 && self.backlog_since.is_some_and(is_long_ago)
+        self.boxes > 1 && self.claims_since_news >= UNHEARD_CLAIMS_MIN && self.backlog_since.is_some_and(is_long_ago)
     }
 
     pub fn opens_at(&self) -> Option<Time> {
@@ -437,15 +468,17 @@ impl Calendar {
         let (spraying, backlog) = (demand.spraying, demand.urgency_after(urgent_bytes + slot.bytes as usize));
         let claim = Claim { is_for_slot: true, asked, spraying, backlog, ..self.book(now, owed + slot.bytes) };
         self.slot = Some(slot);
+        self.claims_since_news = self.claims_since_news.saturating_add(1);
         Some(claim)
     }
 
-    /// Those with their latest slots. A box is done, slow or dead only if claims from well after its slot have come
-    /// through, and none of its own.
+    /// Those with their latest slots.
     fn busy_neighbours(&self, now: Micros) -> impl Iterator<Item = (&Neighbour, (Micros, Micros))> + Clone {
-        let (news_at, round, idle) = (self.news_at, self.paced(ROUND), self.paced(IDLE));
+        let (news_at, [round, idle, stall]) = (self.news_at, [ROUND, IDLE, STALL_MAX].map(|time| self.paced(time)));
         let slots = self.neighbours.values().filter_map(|neighbour| Some((neighbour, neighbour.slot?)));
-        slots.filter(move |&(_, (at, _))| news_at < at + round / 2 && now < at + idle)
+        slots.filter(move |&(it, (at, _))| {
+            it.is_expected(news_at, round) && now < at + if it.may_stall { stall } else { idle }
+        })
     }
 
     fn yielding(&self, now: Micros, own: Urgency) -> Option<Yielding> {

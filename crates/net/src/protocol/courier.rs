@@ -34,6 +34,10 @@ const LOSS_MEMORY: Duration = Duration::from_secs(60);
 const COPY_AIRTIME_MAX_US: u64 = 64;
 /// With a queue this long, a frame was most likely lost for lack of room, and copies would take more.
 const LONG_QUEUE: Duration = Duration::from_millis(25);
+/// Such a loss may come to light only when the queue has drained.
+const LONG_QUEUE_MEMORY: Duration = Duration::from_secs(2);
+/// Or when it was another segment's. Where frames get lost at all often, another is lost before these are used up.
+const COPIES_PER_LOSS: u32 = 500;
 /// Routers and tunnels lose packets in bursts, so a copy for another segment keeps its distance.
 const FAR_COPY_DELAY: Duration = Duration::from_millis(5);
 /// Of bulk, only those that are this short, and only while the segment has room.
@@ -120,7 +124,9 @@ pub struct Courier {
     /// The numbers of 0.7.0's calls say nothing of their urgency.
     pub has_older_peers: bool,
     own_segment: Segment,
+    long_queue_at: Option<Time>,
     lost_at: Option<Time>,
+    copies_left: u32,
     /// Their airtime is paid for. Each leaves at its time.
     far_copies: VecDeque<(Time, Datagram)>,
     probe_ration: Ration,
@@ -151,7 +157,9 @@ impl Courier {
             segment_is_busy: false,
             queue: Duration::ZERO,
             has_older_peers: true,
+            long_queue_at: None,
             lost_at: None,
+            copies_left: 0,
             far_copies: VecDeque::new(),
             probe_ration: Ration::default(),
             cluster_keys: keys.keys.iter().map(extract).collect(),
@@ -261,9 +269,19 @@ impl Courier {
 
     /// Only for a frame that was lost, not late: copies would add to the load that delayed it.
     pub fn note_loss(&mut self) {
-        if self.queue < LONG_QUEUE {
-            self.lost_at = Some(self.now());
+        if !self.may_have_overflowed() {
+            (self.lost_at, self.copies_left) = (Some(self.now()), COPIES_PER_LOSS);
         }
+    }
+
+    /// Whether our segment's queue explains what has lately been lost.
+    pub fn may_have_overflowed(&self) -> bool {
+        self.long_queue_at.is_some_and(|at| self.now() < at + LONG_QUEUE_MEMORY)
+    }
+
+    pub fn note_queue(&mut self, queue: Duration) {
+        self.queue = queue;
+        self.long_queue_at = if queue >= LONG_QUEUE { Some(self.now()) } else { self.long_queue_at };
     }
 
     pub fn has_seen_loss(&self) -> bool {
@@ -272,11 +290,16 @@ impl Courier {
 
     /// Sends the latest datagram again, if packets get lost and that is cheap. The receiver drops the second to arrive.
     pub fn copy_last(&mut self, is_urgent: bool) {
-        let Some(last) = self.outbox.last().filter(|_| self.has_seen_loss() && self.queue < LONG_QUEUE) else { return };
+        let Some(last) =
+            self.outbox.last().filter(|_| self.has_seen_loss() && self.copies_left > 0 && self.queue < LONG_QUEUE)
+        else {
+            return;
+        };
         let airtime_bytes_max = self.own_segment().share_bits_per_second / 8 * COPY_AIRTIME_MAX_US / 1_000_000;
         let has_room = is_urgent || !self.segment_is_busy && last.bytes.len() <= BULK_COPY_BYTES_MAX;
         if has_room && (last.bytes.len() + FRAMING_BYTES) as u64 <= airtime_bytes_max {
             let copy = last.clone();
+            self.copies_left -= 1;
             if copy.to.is_some_and(|node| !self.is_local(node)) {
                 self.charge(&copy);
                 self.far_copies.push_back((self.now() + FAR_COPY_DELAY, copy));

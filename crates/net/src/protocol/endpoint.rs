@@ -163,7 +163,7 @@ impl Endpoint {
     pub fn advance(&mut self, now: Time) {
         self.context.courier.clock.advance(now);
         self.context.courier.segment_is_busy = self.calendar.is_busy(now);
-        self.context.courier.queue = self.calendar.queue(now).div_f64(self.context.courier.clock.slowness);
+        self.context.courier.note_queue(self.calendar.queue(now).div_f64(self.context.courier.clock.slowness));
     }
 
     pub fn call(&mut self, order: Order) {
@@ -345,6 +345,7 @@ impl Endpoint {
         }
         context.courier.send_probes();
         let is_suspected = std::mem::take(&mut context.sending.has_lost_much_multicast) || self.calendar.is_unheard();
+        let is_suspected = is_suspected && !context.courier.may_have_overflowed();
         self.limit.advance(is_suspected, &mut context.courier, &mut context.health, &mut context.schedule);
         // The health service wakes us often enough for this.
         if now >= self.sweep_at {

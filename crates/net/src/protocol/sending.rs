@@ -39,6 +39,8 @@ const ROUND_TRIP_MARGIN: Duration = Duration::from_millis(10);
 const CROSSING_MARGIN: Duration = Duration::from_millis(6);
 /// The first polls are quiet, since most often the handler is merely still at work.
 const QUIET_POLLS: u32 = 3;
+/// The same for a multicall without losses. A quiet poll is one frame, and a loud one three for each receiver.
+const UNHURRIED_POLLS: u32 = 5;
 const UNANSWERED_POLL_INTERVAL: Duration = Duration::from_millis(80);
 /// A callee hears several before it lets the call expire.
 const CROWD_POLL_INTERVAL_MAX: Duration = Duration::from_millis(800);
@@ -486,7 +488,7 @@ impl Sending {
             let (patience, class, loud) =
                 (transfer.patience(self.waits, courier), transfer.outgoing.class, transfer.poll(false));
             let (busy, grace) = (transfer.outgoing.backlog_bytes() > 0, transfer.grace(courier));
-            let mut quiet = false;
+            let (mut quiet, is_unhurried) = (false, key.1.is_none() && !grace.is_zero());
             for (&node, leg) in transfer.legs.iter_mut().filter(|(_, leg)| leg.poll_at <= now) {
                 let down = health.is_down(node);
                 // All boxes polling all others would fill a thin link, and make them set memory aside too soon.
@@ -510,7 +512,8 @@ impl Sending {
                 }
                 leg.polls += 1;
                 leg.first_polled_at.get_or_insert(now);
-                if leg.polls <= QUIET_POLLS && !busy && !down {
+                let quiet_polls = if is_unhurried && !leg.delivered { UNHURRIED_POLLS } else { QUIET_POLLS };
+                if leg.polls <= quiet_polls && !busy && !down {
                     quiet = true;
                     leg.poll_at = now + patience * leg.polls + grace;
                     continue;
@@ -541,7 +544,7 @@ impl Sending {
                     }
                 }
             }
-            if quiet && key.1.is_none() && !grace.is_zero() {
+            if quiet && is_unhurried {
                 courier.multicast_unhurried(Audience::of(transfer.waiting()), class, &transfer.poll(true));
             } else if quiet {
                 transfer.poll_quietly(key, courier);

@@ -56,8 +56,8 @@ async fn a_dead_box_is_seen_as_soon_on_a_busy_segment() {
 }
 
 /// Each box of the first segment stores a few files and asks others a few things, and so do far boxes. Meanwhile the
-/// segment stops for so long in every 100 ms. Returns the bytes on it that were not requests or replies, by kind.
-async fn overhead(stopped_ms: u64, handler_ms: u64) -> BTreeMap<String, u64> {
+/// segment stops and runs in turn. Returns the bytes on it that were not requests or replies, for each byte of the files.
+async fn overhead([stopped_ms, running_ms]: [u64; 2], handler_ms: u64) -> f64 {
     let network = Network::with_rate(Grid::uniform(2, 25), 1, BITS_PER_SECOND);
     let counts = Arc::new(Mutex::new(BTreeMap::<String, u64>::new()));
     let tapped = counts.clone();
@@ -77,13 +77,18 @@ async fn overhead(stopped_ms: u64, handler_ms: u64) -> BTreeMap<String, u64> {
             noise(8)
         });
     }
+    for link in &rig.links {
+        link.multicall(&nodes(0..25), ECHO, Class::Control, noise(1)).count().await;
+    }
+    // Greetings may have overflowed the queue, which is remembered for a minute.
+    sleep_ms(61_000).await;
     counts.lock().clear();
     let starve = async {
         loop {
             nodes(0..25).into_iter().for_each(|node| rig.network.pause(node));
             sleep_ms(stopped_ms).await;
             nodes(0..25).into_iter().for_each(|node| rig.network.resume(node));
-            sleep_ms(100 - stopped_ms).await;
+            sleep_ms(running_ms).await;
         }
     };
     let work = async |(at, link): (usize, &Link)| {
@@ -96,14 +101,26 @@ async fn overhead(stopped_ms: u64, handler_ms: u64) -> BTreeMap<String, u64> {
     };
     let all = async { tokio::join!(timed(join_all(rig.links.iter().enumerate().map(work))), sleep_ms(5000)).0.1 };
     let ms = tokio::select! { ms = all => ms, _ = starve => unreachable!() };
-    let counts = counts.lock().clone();
-    println!("{stopped_ms}, {handler_ms}: {ms} ms, {} bytes, {counts:?}", counts.values().sum::<u64>());
-    counts
+    let (counts, drops) = (counts.lock(), rig.network.traffic(SegmentId(0)).queue_drops);
+    let share = counts.values().sum::<u64>() as f64 / (25.0 * 3.0 * 60_000.0);
+    println!("{stopped_ms} ms, handlers of {handler_ms}: {ms} ms, {share:.2}, {drops} drops, {counts:?}");
+    share
 }
 
 #[tokio::test(start_paused = true)]
-async fn boxes_that_are_only_slow_are_sent_nothing_twice() {
-    for (stopped_ms, handler_ms) in [(0, 20), (0, 200), (67, 20), (67, 200), (67, 600), (90, 600)] {
-        overhead(stopped_ms, handler_ms).await;
+async fn slow_handlers_add_little_to_the_air() {
+    for (handler_ms, share_max) in [(200, 0.06), (600, 0.11)] {
+        let share = overhead([0, 100], handler_ms).await;
+        assert!(share < share_max, "{share} with handlers of {handler_ms} ms");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_whose_boxes_all_stall_does_not_flood_itself() {
+    let cycles = [[45, 25], [67, 33], [120, 60], [200, 100]];
+    let mut shares = Vec::new();
+    for (cycle, handler_ms) in cycles.into_iter().flat_map(|cycle| [20, 100, 200].map(|ms| (cycle, ms))) {
+        shares.push(overhead(cycle, handler_ms).await);
+    }
+    assert!(shares.iter().sum::<f64>() < 0.3 * shares.len() as f64, "{shares:.2?}");
 }
