@@ -269,14 +269,9 @@ impl Courier {
 
     /// Only for a frame that was lost, not late: copies would add to the load that delayed it.
     pub fn note_loss(&mut self) {
-        if !self.may_have_overflowed() {
+        if self.long_queue_at.is_none_or(|at| self.now() >= at + LONG_QUEUE_MEMORY) {
             (self.lost_at, self.copies_left) = (Some(self.now()), COPIES_PER_LOSS);
         }
-    }
-
-    /// Whether our segment's queue explains what has lately been lost.
-    pub fn may_have_overflowed(&self) -> bool {
-        self.long_queue_at.is_some_and(|at| self.now() < at + LONG_QUEUE_MEMORY)
     }
 
     pub fn note_queue(&mut self, queue: Duration) {

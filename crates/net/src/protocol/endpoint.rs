@@ -345,7 +345,6 @@ impl Endpoint {
         }
         context.courier.send_probes();
         let is_suspected = std::mem::take(&mut context.sending.has_lost_much_multicast) || self.calendar.is_unheard();
-        let is_suspected = is_suspected && !context.courier.may_have_overflowed();
         self.limit.advance(is_suspected, &mut context.courier, &mut context.health, &mut context.schedule);
         // The health service wakes us often enough for this.
         if now >= self.sweep_at {

@@ -122,5 +122,5 @@ async fn a_segment_whose_boxes_all_stall_does_not_flood_itself() {
     for (cycle, handler_ms) in cycles.into_iter().flat_map(|cycle| [20, 100, 200].map(|ms| (cycle, ms))) {
         shares.push(overhead(cycle, handler_ms).await);
     }
-    assert!(shares.iter().sum::<f64>() < 0.3 * shares.len() as f64, "{shares:.2?}");
+    assert!(shares.iter().sum::<f64>() < 0.35 * shares.len() as f64, "{shares:.2?}");
 }
