@@ -1,7 +1,7 @@
 //! A leader's link speaks for it whenever a heartbeat is overdue, and the voter's link hears it. So neither side takes
 //! a busy box for a dead one, and voters need no patience for load.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,7 +23,12 @@ const ANSWER_WAIT: u32 = 8;
 const NAP: Duration = Duration::from_millis(20);
 /// A nap that takes longer was two thirds a stall.
 const NAP_MAX: Duration = Duration::from_millis(60);
-const STALLS_OF_A_FROZEN_BOX: u32 = 5;
+/// A box is frozen if its last naps have together ended so late. A starved one may have many short stalls, and no long one.
+const FROZEN_LATENESS: Duration = Duration::from_millis(200);
+const NAPS_JUDGED: usize = 12;
+/// One that would take its place must do far better.
+const TRIAL_NAPS: usize = 5;
+const TRIAL_LATENESS_MAX: Duration = Duration::from_millis(60);
 
 pub fn serve(context: &Arc<Context>) {
     let own = Arc::downgrade(context);
@@ -41,8 +46,24 @@ struct State {
     /// Each one's next pulse.
     due_at: BTreeMap<NodeId, Instant>,
     answered_at: BTreeMap<NodeId, Instant>,
-    stalls_in_a_row: u32,
+    naps: Naps,
     handed_over_at: Option<Instant>,
+}
+
+/// How late the last ones ended, newest first.
+#[derive(Default)]
+struct Naps(VecDeque<Duration>);
+
+impl Naps {
+    /// One long pause freezes no box.
+    fn note(&mut self, took: Duration) {
+        self.0.truncate(NAPS_JUDGED - 1);
+        self.0.push_front(took.min(NAP_MAX).saturating_sub(NAP));
+    }
+
+    fn are_frozen(&self) -> bool {
+        self.0.iter().sum::<Duration>() >= FROZEN_LATENESS
+    }
 }
 
 impl Pulse {
@@ -69,7 +90,7 @@ impl Pulse {
     }
 
     pub fn is_frozen(&self) -> bool {
-        self.0.lock().stalls_in_a_row >= STALLS_OF_A_FROZEN_BOX
+        self.0.lock().naps.are_frozen()
     }
 
     /// Since most voters answered.
@@ -91,14 +112,14 @@ impl Pulse {
             let _vigil = xorcast_model::precedence::Vigil::keep();
             let mut calls = FuturesUnordered::new();
             loop {
-                let mut nap = std::pin::pin!(naps_on_time());
-                let is_on_time = loop {
+                let mut nap = std::pin::pin!(take_a_nap());
+                let took = loop {
                     tokio::select! { biased;
-                        is_on_time = &mut nap => break is_on_time,
+                        took = &mut nap => break took,
                         Some((node, answer)) = calls.next() => if answer == Ok(Ok(FOLLOWS)) { pulse.note_answer(node) },
                     }
                 };
-                for node in pulse.take_overdue(is_on_time, heartbeat) {
+                for node in pulse.take_overdue(took, heartbeat) {
                     if node != link.id() && link.is_up(node) {
                         let call =
                             link.call(node, PULSE, crate::version::class_of_consensus(*version.borrow()), Bytes::new());
@@ -110,9 +131,9 @@ impl Pulse {
         context.link.on_own_thread(beat).await
     }
 
-    fn take_overdue(&self, is_on_time: bool, heartbeat: Duration) -> Vec<NodeId> {
-        let (State { voters, due_at, stalls_in_a_row, .. }, now) = (&mut *self.0.lock(), Instant::now());
-        *stalls_in_a_row = if is_on_time { 0 } else { stalls_in_a_row.saturating_add(1) };
+    fn take_overdue(&self, nap: Duration, heartbeat: Duration) -> Vec<NodeId> {
+        let (State { voters, due_at, naps, .. }, now) = (&mut *self.0.lock(), Instant::now());
+        naps.note(nap);
         let is_overdue = |node: &NodeId| {
             let at = due_at.entry(*node).or_insert(now + heartbeat.mul_f64(OVERDUE_AFTER));
             let is_overdue = now >= *at;
@@ -123,14 +144,39 @@ impl Pulse {
     }
 }
 
-pub async fn naps_on_time() -> bool {
+async fn take_a_nap() -> Duration {
     let began = Instant::now();
     sleep(NAP).await;
-    began.elapsed() <= NAP_MAX
+    began.elapsed()
+}
+
+pub async fn naps_on_time() -> bool {
+    take_a_nap().await <= NAP_MAX
 }
 
 /// Whether this box's link has none of the stalls that would make a leader frozen.
 pub async fn runs_on_time(context: &Context) -> bool {
-    let naps = futures::stream::iter(0..STALLS_OF_A_FROZEN_BOX).all(|_| naps_on_time());
-    context.link.on_own_thread(naps).await && !context.link.is_starved()
+    let naps = futures::stream::iter(0..TRIAL_NAPS).then(|_| take_a_nap()).collect::<Vec<_>>();
+    let naps = context.link.on_own_thread(naps).await;
+    let lateness: Duration = naps.iter().map(|it| it.saturating_sub(NAP)).sum();
+    lateness <= TRIAL_LATENESS_MAX && naps.iter().all(|&it| it <= NAP_MAX) && !context.link.is_starved()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn freezes(pattern_ms: &[u64]) -> bool {
+        let mut naps = Naps::default();
+        pattern_ms.iter().cycle().take(100).any(|&ms| {
+            naps.note(Duration::from_millis(ms));
+            naps.are_frozen()
+        })
+    }
+
+    #[test]
+    fn a_box_that_runs_a_third_of_the_time_is_frozen_however_short_its_stalls() {
+        assert!(freezes(&[50]) && freezes(&[20, 80]) && freezes(&[200]));
+        assert!(!freezes(&[25, 35]) && !freezes(&[&[21; 11][..], &[5_000]].concat()));
+    }
 }
