@@ -1,7 +1,7 @@
 //! One box of each segment, its gatherer, takes the others' errands to the leader in batches.
 //!
 //! Any box will do, and it keeps nothing. So there is no election, and a rival only makes a second batch. A box whose
-//! gatherer fails or lags turns to another, and marks its command as a repeat, which voids the copy that it left behind.
+//! gatherer falls silent turns to another, and marks its command as a repeat, which voids the copy that it left behind.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,12 +12,13 @@ use futures::StreamExt;
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use xorcast_model::NodeId;
 use xorcast_model::cbor::{self, Cbor};
 use xorcast_net::{CallError, Class};
 
 use crate::context::Context;
+use crate::gatherers::{self, Silent};
 use crate::lane::Lane;
 use crate::message::{Message, NoAnswer, Request, seal};
 use crate::pace::Pace;
@@ -29,12 +30,6 @@ use crate::raft::{GatheredCommand, Kind, LogId, Proposal};
 pub const COMMAND_BYTES_MAX: usize = 256 << 10;
 /// A longer errand gains nothing from company, so its box is its own gatherer.
 const SHARED_BYTES_MAX: usize = 16 << 10;
-/// Before a box is its own gatherer. If all were, the leader and each voter would get a call from every box.
-const GATHERERS_TRIED_MAX: usize = 4;
-/// With more on a segment it is busy, and its boxes would each pass over other ones.
-const STRAGGLERS_MAX: usize = 2;
-/// Each further gatherer has so much longer before it is pinged. Where all boxes are busy, each would straggle in its turn.
-const SWITCH_WAIT_GROWTH: u32 = 4;
 /// With one that answers pings, but may have a poor way to the leader.
 const PATIENCE: Duration = Duration::from_millis(1_500);
 /// And so many times [`Pace::search`]. Where the leader is slow because all boxes call it, a second copy makes it slower.
@@ -93,6 +88,7 @@ pub struct Lanes {
     commands: Lane<(GatheredCommand, Haste), (Bytes, LogId)>,
     /// Since when each box has had more to follow.
     expected: Mutex<BTreeMap<NodeId, Instant>>,
+    pub silent: Silent,
     questions: Lane<Question, Bytes>,
     polls: Lane<Question, Bytes>,
 }
@@ -153,7 +149,7 @@ impl Trip {
 
 /// Has a gatherer run the errand. Only the leader's own refusal comes back, or this box's own failure to reach it.
 pub async fn send<T: Cbor>(context: &Context, leader: NodeId, trip: &Mutex<Trip>) -> Result<T, NoAnswer> {
-    let (link, grid, me) = (&context.link, context.link.grid(), context.link.id());
+    let (link, me) = (&context.link, context.link.id());
     let is_prompt = !matches!(trip.lock().errand, Errand::Ask(_, Haste::Unhurried));
     let unwatched = match trip.lock().errand {
         Errand::Ask(_, Haste::Unhurried) => 2 * context.pace.poll_interval,
@@ -163,41 +159,25 @@ pub async fn send<T: Cbor>(context: &Context, leader: NodeId, trip: &Mutex<Trip>
         }
         _ => context.pace.heartbeat,
     };
-    let mut gatherers = Vec::from_iter(grid.segment_of(me).into_iter().flat_map(|segment| grid.nodes_on(segment)));
-    // A segment's first boxes are its monitor and its voters.
-    let stragglers = gatherers.iter().filter(|&&node| link.is_up(node) && !link.keeps_pace(node)).count();
-    let are_all_busy = stragglers > STRAGGLERS_MAX;
-    gatherers.retain(|&node| node >= me && if are_all_busy { link.is_up(node) } else { link.keeps_pace(node) });
-    gatherers.extend((grid.segment_of(leader) == grid.segment_of(me)).then_some(leader));
-    gatherers.retain(|_| trip.lock().errand.bytes() <= SHARED_BYTES_MAX);
-    let mut gatherers = gatherers.into_iter().rev().take(GATHERERS_TRIED_MAX);
+    let is_shared = trip.lock().errand.bytes() <= SHARED_BYTES_MAX;
+    let gatherers = if is_shared { gatherers::in_order(context, leader) } else { Vec::new() };
     let mut patience = (context.pace.stretch(PATIENCE) + context.pace.search * PATIENT_SEARCHES).max(2 * unwatched);
     let mut switches = 0;
     loop {
-        let gatherer = gatherers.next().unwrap_or(me);
+        let gatherer = gatherers.get(switches).copied().unwrap_or(me);
         let request = trip.lock().next_try(gatherer, leader);
         let call = context.call(gatherer, Class::Control, &request);
         if [me, leader].contains(&gatherer) {
             return call.await;
         }
-        let lags = async {
-            // Another errand may find that out sooner.
-            let found_out = async {
-                while if are_all_busy || switches > 0 { link.is_up(gatherer) } else { link.keeps_pace(gatherer) } {
-                    sleep(context.pace.heartbeat).await;
-                }
-            };
-            if timeout(unwatched * SWITCH_WAIT_GROWTH.pow(switches), found_out).await.is_err() {
-                link.straggles(gatherer).await;
-            }
-        };
+        let silent = gatherers::until_silent(context, gatherer, &gatherers[switches + 1..], unwatched);
         tokio::select! { biased;
             answer = call => match answer {
                 Err(NoAnswer::Link(_)) if !link.is_up(leader) => return answer,
                 Err(NoAnswer::Link(_) | NoAnswer::OtherLog | NoAnswer::OtherVersion | NoAnswer::NotVoting) => {}
                 answer => return answer,
             },
-            () = lags => {}
+            () = silent => {}
             () = sleep(patience), if is_prompt => patience *= 2,
         }
         switches += 1;
@@ -220,9 +200,10 @@ pub async fn gather(context: &Context, from: NodeId, leader: NodeId, errand: Err
     reply.unwrap_or_else(|cause| crate::reply::<()>(Err(cause)))
 }
 
-/// A command that more follows waits so long for that, since one batch of both is much shorter than two.
+/// A command that more follows waits so long for that, since one batch of both is much shorter than two. On a large grid
+/// the leader must have applied the receipts before the files come.
 fn linger(pace: Pace, haste: Haste) -> Duration {
-    if haste == Haste::MoreFollows { 2 * haste.stretch(pace.gather_interval) } else { Duration::ZERO }
+    if haste == Haste::MoreFollows { haste.stretch(pace.gather_interval) } else { Duration::ZERO }
 }
 
 /// And the interval since the last batch. The last command that a segment has expected needs none.

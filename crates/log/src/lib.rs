@@ -27,6 +27,7 @@ mod error;
 mod finder;
 mod founding;
 mod gather;
+mod gatherers;
 mod handle;
 mod incumbent;
 mod lane;

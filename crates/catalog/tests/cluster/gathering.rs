@@ -119,6 +119,27 @@ async fn a_box_whose_neighbours_have_all_straggled_asks_one_gatherer() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_gatherer_that_other_work_finds_straggling_is_kept_while_it_answers() {
+    let cluster = with_table(3, 8, 1).await;
+    let (boxes, leader) = (far_segment(&cluster), cluster.leader());
+    let (gatherer, node, callers) = (boxes[0], boxes[4], Arc::new(Mutex::new(BTreeSet::new())));
+    cluster.network.pause(gatherer);
+    cluster.links[&node].straggles(gatherer).await;
+    cluster.network.resume(gatherer);
+    cluster.network.intercept(leader, |service, handler| {
+        let (callers, boxes) = (callers.clone(), boxes.clone());
+        Arc::new(move |from, request| {
+            let is_held = service == Service(16) && boxes[..5].contains(&from);
+            callers.lock().extend(is_held.then_some(from));
+            let handler = handler.clone();
+            sleep(Duration::from_secs(is_held.into())).then(move |()| handler(from, request)).boxed()
+        })
+    });
+    deliver_from(&cluster, &boxes[..5], 0).await;
+    assert_eq!(*callers.lock(), [gatherer].into());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_box_that_has_slept_through_an_election_is_told_of_it() {
     let mut cluster = with_table(4, 10, 1).await;
     let (node, old) = (far_segment(&cluster)[3], cluster.leader());
