@@ -70,20 +70,20 @@ fitted AS (
   FROM ranged),
 -- A meter that was switched to a feeder, and has fallen silent, is missed on the one that the list names. It cannot draw more
 -- than the least that has been silent there since.
-switches AS (
-  SELECT feeder_id, listed_on, max(n) AS last_heard
-  FROM (SELECT feeder_id, epoch(window_start)::BIGINT // 900 AS n, unnest(string_split(switched_from, chr(9))) AS listed_on
-        FROM results.quarters WHERE switched_from IS NOT NULL)
-  GROUP BY 1, 2),
-silences AS (
-  SELECT *, max(last_seen) OVER (PARTITION BY listed_on) AS newest
-  FROM (SELECT feeder_id AS listed_on, ceil(silent_kw) AS silent_kw, max(epoch(window_start)::BIGINT // 900) AS last_seen
-        FROM results.quarters GROUP BY 1, 2)),
+silences_and_switches AS (
+  -- One read of the history gives both. A row without `other` has a level of the feeder's own silent_kw.
+  SELECT coalesce(nullif(other, ''), feeder_id) AS listed_on, CASE WHEN other <> '' THEN feeder_id END AS switched_to,
+         CASE WHEN other = '' THEN ceil(silent_kw) END AS silent_kw, max(n) AS last_n
+  FROM (SELECT feeder_id, silent_kw, epoch(window_start)::BIGINT // 900 AS n,
+               unnest(string_split(coalesce(chr(9) || switched_from, ''), chr(9))) AS other
+        FROM results.quarters)
+  GROUP BY 1, 2, 3),
 unheard AS (
-  SELECT feeder_id, sum(silent_kw) AS switched_kw
-  FROM (SELECT feeder_id, min(silent_kw) AS silent_kw FROM switches JOIN silences USING (listed_on)
-        WHERE last_seen > last_heard OR last_seen = newest GROUP BY feeder_id, listed_on)
-  GROUP BY 1)
+  SELECT switched_to AS feeder_id, sum(coalesce(least_since, newest)) AS switched_kw
+  FROM (SELECT switched_to, arg_max(silent_kw, last_n) OVER (PARTITION BY listed_on) AS newest,
+               min(silent_kw) OVER (PARTITION BY listed_on ORDER BY last_n DESC RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS least_since
+        FROM silences_and_switches)
+  WHERE switched_to IS NOT NULL GROUP BY 1)
 -- Without a fit, the load of earlier days stands in. That has no bound, and nor has a kind of day that was never seen.
 SELECT feeder_id, TIMESTAMP '1970-01-01' + n * INTERVAL '15 minutes' AS for_time,
        round(coalesce(kw, usual, yesterday), 3) AS kw,

@@ -10,6 +10,8 @@
 
 **Test.** `a_switched_meter_that_falls_silent_is_missed_on_its_new_feeder_until_it_is_heard_elsewhere` in `crates/query/tests/recipes.rs`.
 
-**Cost.** The forecast has two more stages, which combine before their shuffles. Reference runs of 30 feeders with four weeks took 5.4 and 5.7 CPU-seconds for 5.4 and 5.1, and gave the same forecasts. The new feeder is also allowed the old one's other silent meters. A meter that is silent for the whole lookback is forgotten.
+**Cost.** The forecast reads its history a third time. On nine boxes of a busy machine, 20 feeders with two weeks took 2.9 to 4.0 CPU-seconds for 2.4 to 3.4, in four runs each. Reference runs of 30 feeders with four weeks took as long as before, and gave the same forecasts. The new feeder is also allowed the old one's other silent meters. A meter that is silent for the whole lookback is forgotten. A run under random faults also showed that an island cannot know of a switch beyond its cut, and clears the feeder.
+
+**A first form** joined two more reads of the history, and that small job took about twice as long.
 
 **Set aside,** on paper. To name each silent meter would be exact, but a large outage would pass the 1 MiB that an island keeps of a result. A lookback on the readings has no live results. A rule that holds any key whose count has fallen would need an operator after each switch back.

@@ -556,7 +556,7 @@ fn a_switched_meter_that_falls_silent_is_missed_on_its_new_feeder_until_it_is_he
 }
 
 #[test]
-fn known_issue_a_switched_meter_that_is_silent_for_the_whole_lookback_is_forgotten() {
+fn known_issue_a_switched_meter_that_was_not_heard_on_its_new_feeder_within_the_lookback_is_not_missed_there() {
     assert_eq!(chain("own,F1,1,60\nswitched,F2,1,99\n", &["10:15:00,own,F1,0,40"], &[]), "False");
 }
 
