@@ -810,6 +810,32 @@ class Warnings(unittest.TestCase):
         loads[own] = loads[other] = SHORT
         eventually(lambda: all(it[0] != "lacking" for it in at_alertmanager()))
 
+    def test_an_islands_warning_stays_on_its_list_while_it_rejoins(self) -> None:
+        own = WEST if leader() < 6 else NORTH
+        box = node(FEEDERS[own] - 2)
+        token = (ROOT / "c/read.token").read_text().strip()
+
+        def ask() -> tuple[bool, bool]:
+            found = HTTP.get(
+                box["api"] + "/v1/warnings",
+                headers={"Authorization": f"Bearer {token}"},
+                timeout=30,
+            ).json()
+            keys = [(it["schedule"], it.get("key")) for it in found["firing"]]
+            return found["island"], ("overload", own) in keys
+
+        self.isolate(own)
+        loads[own] = OVER
+        eventually(lambda: ask() == (True, True))
+        loads[own] = []
+        time.sleep(2 * WINDOW_S)
+        xorcast(f"cluster fault rejoin {FEEDERS[own] // 3}")
+        end = time.monotonic() + 2
+        while time.monotonic() < end:
+            is_island, is_listed = ask()
+            self.assertTrue(is_listed)
+            end = time.monotonic() + 2 if is_island else end
+
     def test_an_island_borrows_history_that_a_box_lacks_or_else_clears_nothing(
         self,
     ) -> None:

@@ -121,7 +121,8 @@ impl View {
             let unknown = self.doubt(topic).filter(|_| !self.is_pending(topic));
             // During a cut, a result without readings of the key must not outrun the judge that has them.
             let is_cut_off = !self.place.away.is_empty() && matches!(topic.subject, Subject::Key(_));
-            let version = if is_cut_off { grounded.as_ref().unwrap_or(since).max(since) } else { version };
+            let told = firing.iter().map(|it| &it.version).filter(|&it| it <= version);
+            let version = if is_cut_off { told.chain(grounded).fold(since, Ord::max) } else { version };
             let notice = |since| Notice {
                 topic: topic.clone(),
                 is_firing: true,

@@ -1,5 +1,6 @@
 //! What is firing, from the box that judges.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 use xorcast_model::wire;
 use xorcast_net::Class;
-use xorcast_warn::{Subject, Topic, View};
+use xorcast_warn::{Board, Subject, Topic, View, Warning};
 
 use crate::services::WARNINGS;
 use crate::{Error, Node, Result, api};
@@ -59,6 +60,8 @@ impl Node {
         if self.check_has_warnings().is_err() && self.catalog.leader().borrow().is_some() {
             return Ok(Arc::default());
         }
+        // Before the list is made, as this box drops them once the log has them.
+        let kept = self.watches.kept.sealed();
         let ask = async {
             loop {
                 let mut leader = self.catalog.leader();
@@ -73,7 +76,11 @@ impl Node {
             }
         };
         let answer = timeout_at(Instant::now() + ANSWER_WAIT_MAX.mul_f64(self.link.slowness()), ask).await;
-        answer.map_err(|_| Error::unavailable("no box in reach judges warnings just now"))
+        let answer = answer.map_err(|_| Error::unavailable("no box in reach judges warnings just now"))?;
+        Ok(match kept.or_else(|| self.watches.kept.sealed()).filter(|_| !answer.island) {
+            Some(kept) => self.cpu.brief(move || with_kept(answer, &Board::open(Some(&kept)))).await,
+            None => answer,
+        })
     }
 
     async fn open_report(&self, sealed: Bytes) -> Option<Arc<api::Warnings>> {
@@ -108,19 +115,34 @@ impl Node {
     }
 }
 
-fn describe(view: &View) -> api::Warnings {
-    let firing = view.board.warnings().map(|(topic, it)| api::Warning {
+/// After a cut, the leader answers before it has been handed the island's warnings.
+fn with_kept(mut list: Arc<api::Warnings>, kept: &Board) -> Arc<api::Warnings> {
+    let listed = BTreeSet::from_iter(list.firing.iter().map(|it| (it.schedule.clone(), it.key.clone())));
+    let reason = "the leader has yet to take it over from this box";
+    let own = kept.warnings().map(|(topic, it)| describe_warning(topic, it, Some(reason.into())));
+    for it in own.filter(|it| it.key.is_some() && !listed.contains(&(it.schedule.clone(), it.key.clone()))) {
+        Arc::make_mut(&mut list).firing.push(it);
+    }
+    list
+}
+
+fn describe_warning(topic: &Topic, it: &Warning, unknown: Option<String>) -> api::Warning {
+    api::Warning {
         schedule: topic.alert.clone(),
         key: if let Subject::Key(key) = &topic.subject { Some(key.clone()) } else { None },
         since: it.since.window.to_string(),
         window: it.version.window.to_string(),
         figures: it.figures.clone(),
-        unknown: view.doubt(topic),
-    });
+        unknown,
+    }
+}
+
+fn describe(view: &View) -> api::Warnings {
+    let firing = view.board.warnings().map(|(topic, it)| describe_warning(topic, it, view.doubt(topic)));
     let is_stale = |name: &String, it: &Topic| it.alert == *name && matches!(it.subject, Subject::Stale(_));
     let alerts = view.sentries.iter().map(|(name, sentry)| {
         let mut unknown = sentry.unknown_keys(view.unix_ms).map(|(key, reason)| (key.clone(), reason));
-        let unknown_keys = std::collections::BTreeMap::from_iter(unknown.by_ref().take(UNKNOWN_KEYS_MAX));
+        let unknown_keys = BTreeMap::from_iter(unknown.by_ref().take(UNKNOWN_KEYS_MAX));
         api::Alert {
             schedule: name.clone(),
             key_column: sentry.terms.key.clone(),

@@ -226,6 +226,17 @@ fn an_island_clears_a_key_that_the_grid_goes_on_firing_by_its_history_even_if_th
 }
 
 #[test]
+fn a_cut_keeps_no_reason_from_the_receiver() {
+    let (mut grid, mut receiver) = (judge_at(Place::default(), 1, [Load::Over; 3]), Receiver::default());
+    grid.look(2, Some(from_history(2)));
+    receiver.visit(&grid, &mut Sender::default());
+    grid.0.place = without(SegmentId(2));
+    grid.look(3, Some(finding(3, 1, [Load::Short; 3])));
+    receiver.visit(&grid, &mut Sender::default());
+    assert_eq!(receiver.held.values().filter(|it| it.unknown.is_some()).count(), 3);
+}
+
+#[test]
 fn a_new_leader_knows_which_keys_fired_without_the_segment_that_is_out_of_reach() {
     use Load::*;
     let (away, mut grid) = (SegmentId(2), judge_at(Place::default(), 1, [Over; 3]));

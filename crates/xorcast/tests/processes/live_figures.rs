@@ -84,7 +84,7 @@ fn a_live_forecast_reads_as_far_ahead_as_its_job_does() {
     });
 }
 
-/// The shipped forecast reads that much for about 600 feeders.
+/// The shipped forecast reads that much for about 660 feeders.
 #[test]
 fn known_issue_a_chain_whose_history_has_over_64_mib_has_no_live_result() {
     let (site, last) = (Site::new(), Window::containing(Utc::now().timestamp() - 900, 900));
