@@ -31,6 +31,7 @@ The first guess was that empty spools at the close prove the gaps wide enough. T
 its rounds fell after the close. With fewer minutes the close has the same files and rows, and a quarter of the output.
 
 Starved windows vary by a third, and other programs share the starved cores. So one window does not show a gain of a second.
+On f5dde6bb the same command gave 3.4 s when calm, and 8.6 and 17.1 s when starved. In the last, one round took 14 s and ended just before the close, so the last files but one had none.
 
 ## The table
 
