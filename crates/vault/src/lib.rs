@@ -266,8 +266,8 @@ impl Vault {
 
     /// Twice the time for a backlog of this box, if all boxes of its segment are as busy.
     fn queueing_time_max(&self, bytes: u64) -> Duration {
-        let is_near = self.is_near();
-        let senders = self.0.link.grid().nodes().filter(|&node| is_near(node)).count();
+        let grid = self.0.link.grid();
+        let senders = grid.segment_of(self.0.link.id()).map_or(0, |own| grid.nodes_on(own).count());
         self.airtime(bytes) * 2 * senders as u32
     }
 
