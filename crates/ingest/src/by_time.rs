@@ -396,10 +396,7 @@ impl TimedFile<'_> {
             let outcome = outcome.and_then(|()| entries.try_for_each(|packers| late_rows::flush(packers, first_live)));
             Pass { outcome, ..Pass::new(tally, wanted, position) }
         };
-        let (cpu, now) = (&self.ingester.cpu, Moment::new(self.now_unix_s * 1000, self.table.window_s));
-        let is_last = lane == Lane::Live
-            && [now.closed, now.open].iter().any(|it| it.is_closing(self.now_unix_s * 1000, self.table.window_s));
-        if is_last { cpu.for_last_files() } else { cpu.clone() }.heavy(read).await
+        self.ingester.cpu.heavy(read).await
     }
 
     /// A fresh position for the next pass. The log refuses objects that were stored before its last expiry, and a long file

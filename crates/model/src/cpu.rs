@@ -30,7 +30,6 @@ pub(crate) enum Lane {
     First,
     Background,
     Intake,
-    LastFiles,
     Queries,
     Chains,
 }
@@ -40,7 +39,7 @@ enum Kind {
         brief: ThreadPool,
         heavy: ThreadPool,
         /// For the other lanes, for decoding and for the scheduler. Each is started when it is first used.
-        others: Box<[OnceLock<ThreadPool>; 7]>,
+        others: Box<[OnceLock<ThreadPool>; 6]>,
         /// Likewise. The second is for the background, and the third for queries.
         planning: Box<[OnceLock<ThreadPool>; 3]>,
     },
@@ -74,12 +73,6 @@ impl Cpu {
     /// Its heavy work has threads of its own, so that readings come in however long a job's tasks take.
     pub fn for_intake(&self) -> Self {
         Self { kind: self.kind.clone(), lane: if self.is_background() { self.lane } else { Lane::Intake } }
-    }
-
-    /// One thread that yields to no brief work. Where boxes share cores, a last file would otherwise be parsed only once all
-    /// have stored those that came before it. See journal/work-at-the-close.md.
-    pub fn for_last_files(&self) -> Self {
-        Self { kind: self.kind.clone(), lane: if self.is_background() { self.lane } else { Lane::LastFiles } }
     }
 
     /// The same as the background, but no schedule's job queues behind its heavy work or its plans, however many clients ask.
@@ -161,16 +154,14 @@ impl Cpu {
                 let Some(processor) = Processor::current() else { return work() };
                 let (lane, priority) = match (kind, self.lane) {
                     (Work::Brief, _) => (Lane::First, Priority::Brief),
-                    (Work::Planning | Work::Scheduling, lane) | (Work::Heavy, lane @ Lane::LastFiles) => {
-                        (lane, Priority::Brief)
-                    }
+                    (Work::Planning | Work::Scheduling, lane) => (lane, Priority::Brief),
                     (Work::Heavy, lane) if self.is_background() => (lane, Priority::Background),
                     (_, lane) => (lane, Priority::Heavy),
                 };
                 processor.run((kind, lane), priority, work).await
             }
             Kind::Threads { brief, heavy, others, planning } => {
-                let [background, intake, last_files, queries, chains, decoding, scheduling] = &**others;
+                let [background, intake, queries, chains, decoding, scheduling] = &**others;
                 let start = |name, niceness| move || pool(name, self.threads(), niceness);
                 let threads = match (kind, self.lane) {
                     (Work::Brief, _) => brief,
@@ -182,7 +173,6 @@ impl Cpu {
                     (Work::Decoding, _) => decoding.get_or_init(start("decoding", HEAVY_NICENESS)),
                     (Work::Heavy, Lane::First) => heavy,
                     (Work::Heavy, Lane::Intake) => intake.get_or_init(start("intake", HEAVY_NICENESS)),
-                    (Work::Heavy, Lane::LastFiles) => last_files.get_or_init(|| pool("intake", 1, 0)),
                     (Work::Heavy, Lane::Queries) => queries.get_or_init(start("queries", BACKGROUND_NICENESS)),
                     (Work::Heavy, Lane::Chains) => chains.get_or_init(|| pool("chains", 1, HEAVY_NICENESS)),
                     (Work::Heavy, Lane::Background) => background.get_or_init(start("background", BACKGROUND_NICENESS)),

@@ -12,7 +12,7 @@ use crate::abridged::{Abridged, Rosters};
 use crate::lean::{Copies, PackPolicy};
 use crate::listener::Listener;
 use crate::pack::Manifest;
-use crate::shelf::{Company, Shelf};
+use crate::shelf::Shelf;
 use crate::{KEEP_CHUNKS, KEEP_PACK, READ};
 
 /// Working out the pack of so small an object takes less time than waking another thread.
@@ -119,13 +119,8 @@ pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu, listener: Listener, ros
         async move {
             let (policy, is_small) = (shelf.policy.clone(), request.len() <= INLINE_BYTES_MAX);
             let build = move || own_pack(&request, (origin, me), |it| rosters.restore(origin, it), &listener, &policy);
-            let coming = shelf.expect_pack();
             let kept: Kept = match if is_small { build() } else { cpu.brief(build).await } {
-                Ok((pack, haste)) => {
-                    let at_hand = (haste == Haste::LastFile).then_some(Company::AtHand(coming));
-                    let company = (haste == Haste::Unhurried).then_some(Company::Awaited(origin)).or(at_hand);
-                    shelf.keep_in(company, pack, &cpu).await
-                }
+                Ok((pack, is_unhurried)) => shelf.keep(pack, is_unhurried.then_some(origin), &cpu).await,
                 Err(refusal) => Err(refusal),
             };
             wire::encode(&kept)
@@ -143,21 +138,14 @@ pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu, listener: Listener, ros
     });
 }
 
-/// The first two are a window's input, at its first placing.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Haste {
-    Unhurried,
-    LastFile,
-    Other,
-}
-
+/// And whether it is unhurried.
 pub fn own_pack(
     request: &[u8],
     (origin, me): (NodeId, NodeId),
     restore: impl FnOnce(Abridged) -> Option<Vec<Bytes>>,
     listener: &Listener,
     policy: &PackPolicy,
-) -> Result<(KeepPack, Haste), Refusal> {
+) -> Result<(KeepPack, bool), Refusal> {
     let KeepChunks { object, job, topic, copies, is_unhurried, manifest, chunks } =
         wire::decode(request).map_err(|_| Refusal::Malformed)?;
     let chunks = match chunks {
@@ -166,12 +154,7 @@ pub fn own_pack(
     };
     listener.tell(topic, origin, &object, &chunks);
     let keeper = object.placement.keepers.iter().find(|keeper| keeper.node == me).filter(|_| object.placement.k > 0);
-    let haste = match copies {
-        _ if is_unhurried => Haste::Unhurried,
-        Copies::Fresh(_) => Haste::LastFile,
-        _ => Haste::Other,
-    };
-    Ok((policy.pack(&object, &manifest, &chunks, *keeper.ok_or(Refusal::Malformed)?, job, copies), haste))
+    Ok((policy.pack(&object, &manifest, &chunks, *keeper.ok_or(Refusal::Malformed)?, job, copies), is_unhurried))
 }
 
 /// It blocks.

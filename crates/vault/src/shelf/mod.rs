@@ -15,7 +15,6 @@ use xorcast_model::{Cpu, Digest, DiskReserve, NodeId, ObjectId};
 use xorcast_store::{Disk, Reader};
 
 use self::bundle::BundleId;
-pub use self::sharing::Company;
 use self::sharing::{Queue, Shared};
 use crate::VaultConfig;
 use crate::damage::DamageList;
@@ -223,15 +222,6 @@ impl Shelf {
         unhurried_origin: Option<NodeId>,
         cpu: &Cpu,
     ) -> Result<u8, Refusal> {
-        self.keep_in(unhurried_origin.map(Company::Awaited), request, cpu).await
-    }
-
-    pub async fn keep_in(
-        self: &Arc<Self>,
-        company: Option<Company>,
-        request: KeepPack,
-        cpu: &Cpu,
-    ) -> Result<u8, Refusal> {
         let KeepPack { job, is_lean, pack } = request;
         let index = Index::parse(&pack).filter(|index| index.pack_bytes() == pack.len() as u64);
         let index = index.ok_or(Refusal::Malformed)?;
@@ -249,9 +239,9 @@ impl Shelf {
             let old = shelf.with_entry(id, |entry| (entry.info.is_lean, entry.place));
             let info = PackInfo { id, job, is_lean: old.map_or(is_lean, |old| old.0), bytes: pack.len() as u64 };
             let may_share = old.is_none() && job.is_none() && info.bytes <= sharing::PACK_BYTES_MAX;
-            let place = match company.filter(|_| may_share) {
-                Some(company) => shelf.write_in_company(company, info, pack).await?,
-                None => shelf.write_alone(info, pack).await?,
+            let place = match unhurried_origin.filter(|_| may_share) {
+                Some(origin) => shelf.write_in_company(origin, info, pack).await?,
+                None => shelf.write(&info.name(), pack).await.map(|()| Place::Alone)?,
             };
             shelf.state.lock().entries.insert(id, Entry { shard: Some(shard), ..Entry::new(info, place) });
             if let Some((_, old_place)) = old {

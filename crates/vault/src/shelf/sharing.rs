@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::{oneshot, watch};
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until};
 use xorcast_model::{NodeId, ObjectId};
 use xorcast_store::{Disk, is_damage};
 
@@ -25,30 +25,6 @@ const GAP_PER_ORIGIN: Duration = Duration::from_millis(3);
 const GAP_MAX: Duration = Duration::from_millis(100);
 const ORIGIN_MEMORY: Duration = Duration::from_secs(2);
 
-/// Whom a pack of new input may wait for.
-pub enum Company {
-    /// No result waits for it, so for the next packs of other boxes than this origin.
-    Awaited(NodeId),
-    /// Only for those that this box is working out already. A box that keeps pace has none.
-    AtHand(Coming),
-}
-
-/// Stands for a pack from its request's arrival until it is queued.
-pub struct Coming(watch::Sender<Outlook>);
-
-impl Drop for Coming {
-    fn drop(&mut self) {
-        self.0.send_modify(|it| it.coming -= 1);
-    }
-}
-
-#[derive(Default)]
-struct Outlook {
-    coming: usize,
-    /// Since when the first has waited of the packs that a result waits for.
-    hurried_since: Option<Instant>,
-}
-
 type Written = Result<Place, Refusal>;
 /// A pack, and who waits for it to be written.
 type Waiting = ((PackInfo, Bytes), oneshot::Sender<Written>);
@@ -57,7 +33,6 @@ type Waiting = ((PackInfo, Bytes), oneshot::Sender<Written>);
 #[derive(Default)]
 pub struct Queue {
     waiting: Mutex<Vec<Waiting>>,
-    outlook: watch::Sender<Outlook>,
     origins: Mutex<BTreeMap<NodeId, Instant>>,
     /// Whoever holds it writes for all. It has the start of the last write.
     turn: tokio::sync::Mutex<Option<Instant>>,
@@ -70,19 +45,6 @@ impl Queue {
         GAP_MAX.min(GAP_PER_ORIGIN * origins.len().saturating_sub(1) as u32)
     }
 
-    async fn until_due(&self, last_write: Option<Instant>) {
-        let mut outlook = self.outlook.subscribe();
-        loop {
-            let due = match *outlook.borrow_and_update() {
-                Outlook { coming: 0, hurried_since: Some(_) } => None,
-                Outlook { hurried_since: Some(since), .. } => Some(since + GAP_MAX),
-                Outlook { hurried_since: None, .. } => last_write.map(|at| at + self.gap()),
-            };
-            let Some(due) = due.filter(|&due| Instant::now() < due) else { return };
-            _ = timeout_at(due, outlook.changed()).await;
-        }
-    }
-
     fn take(&self) -> (Vec<(PackInfo, Bytes)>, Vec<oneshot::Sender<Written>>) {
         let (waiting, mut bytes) = (&mut *self.waiting.lock(), 0);
         let fits = |((info, _), _): &&((PackInfo, _), _)| {
@@ -90,9 +52,6 @@ impl Queue {
             bytes <= BUNDLE_BYTES_MAX
         };
         let count = waiting.iter().take_while(fits).count();
-        if count == waiting.len() {
-            self.outlook.send_modify(|it| it.hurried_since = None);
-        }
         waiting.drain(..count).unzip()
     }
 }
@@ -119,32 +78,19 @@ pub async fn read_contents(disk: &dyn Disk, bundle: BundleId) -> io::Result<Vec<
 }
 
 impl Shelf {
-    pub fn expect_pack(&self) -> Coming {
-        self.queue.outlook.send_modify(|it| it.coming += 1);
-        Coming(self.queue.outlook.clone())
-    }
-
     /// It must be run to its end, since it may be writing for others.
-    pub(super) async fn write_in_company(&self, company: Company, info: PackInfo, pack: Bytes) -> Written {
+    pub(super) async fn write_in_company(&self, origin: NodeId, info: PackInfo, pack: Bytes) -> Written {
         let (queue, (sender, mut receiver)) = (&self.queue, oneshot::channel());
-        match company {
-            Company::Awaited(origin) => _ = queue.origins.lock().insert(origin, Instant::now()),
-            Company::AtHand(own) => {
-                drop(own);
-                // The queue may be busy with a slow write.
-                if queue.outlook.borrow().coming == 0 && queue.waiting.lock().is_empty() {
-                    return self.write_alone(info, pack).await;
-                }
-                queue.outlook.send_modify(|it| _ = it.hurried_since.get_or_insert_with(Instant::now));
-            }
-        }
+        queue.origins.lock().insert(origin, Instant::now());
         queue.waiting.lock().push(((info, pack), sender));
         loop {
             let mut last_write = tokio::select! { biased;
                 written = &mut receiver => return written.unwrap_or(Err(Refusal::Silent)),
                 turn = queue.turn.lock() => turn,
             };
-            queue.until_due(*last_write).await;
+            while let Some(due) = last_write.map(|at| at + queue.gap()).filter(|&due| Instant::now() < due) {
+                sleep_until(due).await;
+            }
             *last_write = Some(Instant::now());
             let (packs, senders) = queue.take();
             let written = self.write_together(&packs).await;
@@ -154,14 +100,10 @@ impl Shelf {
         }
     }
 
-    pub(super) async fn write_alone(&self, info: PackInfo, pack: Bytes) -> Written {
-        self.write(&info.name(), pack).await.map(|()| Place::Alone)
-    }
-
     async fn write_together(&self, packs: &[(PackInfo, Bytes)]) -> Result<Vec<Place>, Refusal> {
         let bundle = match packs {
             [] => return Ok(Vec::new()),
-            [(info, pack)] => return self.write_alone(*info, pack.clone()).await.map(|place| vec![place]),
+            [(info, pack)] => return self.write(&info.name(), pack.clone()).await.map(|()| vec![Place::Alone]),
             [(first, _), ..] => BundleId(first.id),
         };
         // The same request may come again after its pack was removed. Its bundle must not be written over.

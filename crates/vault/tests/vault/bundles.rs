@@ -13,14 +13,11 @@ const BOXES: usize = 25;
 
 /// One file from every box at once. Box n's has `chunks(n, 3)`.
 async fn burst(is_urgent: bool) -> (Cluster, Vec<Object>) {
-    burst_on(Cluster::start(1, BOXES as u16, 12, 5).await, is_urgent, 3).await
-}
-
-async fn burst_on(cluster: Cluster, is_urgent: bool, count: usize) -> (Cluster, Vec<Object>) {
+    let cluster = Cluster::start(1, BOXES as u16, 12, 5).await;
     let fresh = Some(Freshness { topic: Digest::of(b"topic"), open_for: Duration::from_secs(900) });
     let put = async |n: usize| {
         cluster.vaults[n]
-            .put_input(chunks(n as u64, count), "", Window { start_unix_s: 0 }, None, fresh, is_urgent)
+            .put_input(chunks(n as u64, 3), "", Window { start_unix_s: 0 }, None, fresh, is_urgent)
             .await
             .unwrap()
     };
@@ -64,21 +61,6 @@ async fn a_burst_of_small_files_takes_few_writes_and_survives_a_power_cut_and_s_
 async fn a_file_that_a_result_waits_for_does_not_wait_for_company() {
     let (cluster, _) = burst(true).await;
     assert!(cluster.disks.iter().all(|disk| pack_files(disk).len() == BOXES));
-}
-
-#[tokio::test(start_paused = true)]
-async fn last_files_that_a_box_is_behind_with_share_its_writes() {
-    let cluster = Cluster::start(1, BOXES as u16, 12, 5).await;
-    cluster.cpus.iter().for_each(|cpu| cpu.set_simulated_cost(Duration::from_millis(30)));
-    let (mut cluster, objects) = burst_on(cluster, true, 8).await;
-    assert!(cluster.disks.iter().all(|disk| pack_files(disk).len() <= 6), "{:?}", pack_files(&cluster.disks[0]));
-    restart_all(&mut cluster).await;
-    assert!(cluster.vaults[0].is_confirmed(&objects, Protection::Shards, None).await);
-    cluster.kill(13..BOXES);
-    settle().await;
-    for (n, object) in (0..).zip(&objects) {
-        assert_eq!(cluster.read(0, object).await, chunks(n, 8));
-    }
 }
 
 #[tokio::test(start_paused = true)]
