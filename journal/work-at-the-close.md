@@ -1,7 +1,7 @@
 # An ordinary box's work at the close
 
 **Chosen:** fewer cache misses in the three steps that a box repeats for each neighbour's file, and fewer hand-overs between threads. By calculation that saves
-a sixth of a box's processor time outside its link. **The aim was half, and was missed.** Other allocators, another priority for the parser and shared writes gained nothing.
+a seventh of a box's processor time outside its link. **The aim was half, and was missed.** Other allocators, another priority for the parser and shared writes gained nothing.
 
 ## The problem
 
@@ -36,7 +36,7 @@ Nanoseconds a row, from `query/examples/row_costs.rs` on 200 files of the fleet.
 
 The last is within the noise. The bitmap takes up to a 24th of a map's size. All chunks and streams keep their bytes.
 
-On real boxes, 2 x 25 side by side, restoring fell by 19% and mapping by 34%, while parsing differed by 4%. Their totals cannot be compared, because the older program's rounds fell behind.
+On real boxes, 2 x 25 side by side, restoring fell by 19% and mapping by 34%, while parsing differed by 4%. Their totals cannot be compared, because the older program reduced three times as much, probably as files came too fast for its rounds.
 
 Three changes were only counted, or not measured at all:
 
@@ -45,7 +45,7 @@ Three changes were only counted, or not measured at all:
 - An update finds its parcels by hash, and makes no future for a segment whose layers it knows.
 - A put counts its segment's boxes without a walk over the grid.
 
-At these rates the large grid's box saves about 45 of its 273 ms. That has not been measured there.
+At these rates the large grid's box saves about 40 of its 273 ms. That has not been measured there.
 
 ## What failed
 
