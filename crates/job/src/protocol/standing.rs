@@ -96,8 +96,6 @@ pub struct Order {
     pub input: Input,
     /// Whose shares to reduce.
     pub crew: Option<u16>,
-    /// All that the segment is to reduce, by this order and others.
-    pub crews: Vec<u16>,
     /// The segment's own input, unless another order has it.
     pub listing: Option<Listing>,
     pub terms: Terms,
@@ -265,7 +263,6 @@ pub struct Announce {
     pub finality: Finality,
     /// Those that have input, if the coordinator has said so.
     pub segments: Option<Vec<SegmentId>>,
-    pub crews: Vec<u16>,
 }
 
 /// How likely an input is to be a window's last. Nothing but time depends on it.

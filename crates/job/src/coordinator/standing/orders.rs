@@ -127,9 +127,6 @@ impl Run<'_> {
             false => sources.0.iter().map(|(&segment, it)| (segment, it.iter().map(Entry::contents).sum())).collect(),
         };
         let mut hosts = BTreeSet::from_iter(input.keys().copied());
-        // An experiment: it is told which segments are starved, which is the best case for fostering.
-        let starved = std::env::var("XORCAST_FOSTER").unwrap_or_default();
-        hosts.retain(|host| starved.split(',').all(|it| it.parse() != Ok(host.0)));
         for is_repeat in [false, true] {
             let is_open = |crew: &u16| answers.get(crew).is_none_or(|it| !is_finished(&it.1, self.is_round));
             let open =
@@ -276,8 +273,7 @@ impl Run<'_> {
             for is_whole in [is_repeat, true] {
                 let (listing, input, briefing) =
                     (has_listing.then(|| listing(segment, is_whole)), input.clone(), briefing(is_first));
-                let crews = works.iter().filter(|it| it.segment == segment).filter_map(|it| it.crew).collect();
-                let order = Order { task, input, crew, crews, listing, terms, briefing };
+                let order = Order { task, input, crew, listing, terms, briefing };
                 if let Answer::Done(answer) = super::call(link, node, order.class(), &order).await? {
                     if let Some(entries) = sources.0.get(&segment).filter(|_| has_listing && !call.is_as_told) {
                         led.told.lock().insert(segment, names_of(entries));

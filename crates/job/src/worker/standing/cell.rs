@@ -77,7 +77,7 @@ async fn carry_out(
     informants: Vec<NodeId>,
     later: &LaterOrders,
 ) -> Outcome<Answer> {
-    let Order { task, input, crew, crews, listing, terms, briefing } = &order;
+    let Order { task, input, crew, listing, terms, briefing } = &order;
     let (link, own, neighbours) = (&worker.env.link, worker.segment()?, worker.neighbours()?);
     worker.heed(&standing, briefing)?;
     let note = |step| tracing::debug!(node = %link.id(), segment = own.0, task.is_round, terms.is_ahead, step, "order");
@@ -91,8 +91,6 @@ async fn carry_out(
     if !terms.is_ahead && briefing.borrower.is_none() {
         let segments = announce.segments.insert(input.keys().copied().collect());
         standing.hearing.send_modify(|it| it.expect_segments(segments.clone()));
-        standing.hearing.send_modify(|it| it.crews.clone_from(crews));
-        announce.crews.clone_from(crews);
     }
     if let Some((listing, &whole)) = listing.as_ref().zip(input.get(&own)) {
         let knows = |whole| standing.layerings.borrow().own_layering(own, whole).is_some();
@@ -120,8 +118,7 @@ async fn carry_out(
     note("is cut");
     let Some(crew) = *crew else { return Ok(Answer::Done(Box::new(done))) };
     if terms.is_ahead {
-        let all = Vec::from_iter(crews.iter().map(|&crew| work_ahead(&worker, &standing, task, crew)));
-        return futures::future::try_join_all(all).await.map(|_| Answer::Done(Box::new(done)));
+        return work_ahead(&worker, &standing, task, crew).await.map(|()| Answer::Done(Box::new(done)));
     }
     // A box that has no part in a wave would pull all its rows.
     let task = &Task { is_urgent: task.is_urgent && unshuffled.is_empty(), ..*task };

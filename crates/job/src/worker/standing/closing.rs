@@ -55,7 +55,6 @@ pub struct Hearing {
     lateness: Duration,
     /// Those that the coordinator's last order had.
     segments: Vec<SegmentId>,
-    pub crews: Vec<u16>,
     /// Those that are in no layer, each with how many have been cut since.
     uncut: BTreeMap<Contents, (Entry, u8)>,
     /// The layers that were cut from what a neighbour had heard, and until when their files may still come.
@@ -193,7 +192,6 @@ fn order(worker: &Shared, standing: &Standing) -> Option<Order> {
         },
         input: Input::from([(own, base + added.iter().map(Entry::contents).sum())]),
         crew: standing.charter.crews.iter().position(|crew| crew.segment == own).map(|crew| crew as u16),
-        crews: hearing.crews.clone(),
         listing: Some(Listing { base, added: wire::encode_compressed(&added) }),
         terms: Terms { shuffle: Shuffle::Coded, may_overhear: true, returned_bytes_max: 0, is_ahead: true },
         briefing: Briefing { notes: None, lasts: Duration::ZERO, closes_in: None, is_first: false, borrower: None },

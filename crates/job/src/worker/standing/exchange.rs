@@ -86,7 +86,7 @@ pub async fn answer(worker: Arc<Shared>, request: Ask) -> Outcome<Option<Deliver
     let crew = crew
         .map(|crew| standing.crew(crew))
         .transpose()?
-        .filter(|crew| crew.segment != segment && rows_come_along(&worker.env.link, &standing, crew, bytes));
+        .filter(|crew| rows_come_along(&worker.env.link, &standing, crew, bytes));
     // A neighbour has the files that this box still waits for.
     let is_awaited = |layer: &&Arc<OwnLayer>| {
         standing.hearing.borrow().is_awaited_until(layer.name).is_some_and(|it| it > Instant::now() + HOLD)

@@ -379,21 +379,17 @@ impl Announce {
             layering: None,
             finality: Finality::Open,
             segments: None,
-            crews: Vec::new(),
         }
     }
 }
 
 pub async fn hear(worker: Arc<Shared>, delegate: NodeId, request: Announce) -> Outcome<()> {
-    let Announce { id, charter, briefing, new_layers, layering, finality, segments, crews } = request;
+    let Announce { id, charter, briefing, new_layers, layering, finality, segments } = request;
     let standing = match charter {
         Some(charter) => worker.adopt_charter(charter)?,
         None => worker.standing(id, delegate).await?,
     };
     worker.heed(&standing, &briefing)?;
-    if segments.is_some() {
-        standing.hearing.send_modify(|it| it.crews = crews);
-    }
     segments.into_iter().for_each(|it| standing.hearing.send_modify(|hearing| hearing.expect_segments(it)));
     let Some(layering) = layering else { return Ok(()) };
     let layers: Vec<_> = new_layers.into_iter().map(OwnLayer::open).try_collect()?;
