@@ -43,6 +43,14 @@ fn segments_that_stall_or_choke_for_a_moment_cost_no_job() {
     assert!(outcome.violation.is_none() && is_final_within(&figures, 20) && figures.jobs == 1, "{figures}");
 }
 
+/// A missed file that brings a wave, or a second exchange, would double their air.
+#[test]
+fn starved_segments_get_little_more_to_do_than_the_others() {
+    let figures = figures("--segments 8 --files 3 --file-gap 8 --spools --cores 0.16 --starved 2");
+    let (starved, usual) = (figures.starved.expect("two are"), figures.usual);
+    assert!(figures.jobs == 1 && starved.air < usual.air * 3 / 2 && starved.calls < usual.calls * 2, "{figures}");
+}
+
 /// A revision for each few files of the backlog would take the processors from the rest of them.
 #[test]
 fn an_overloaded_grid_runs_a_window_again_only_when_its_backlog_is_in() {

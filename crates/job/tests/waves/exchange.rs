@@ -243,6 +243,44 @@ async fn a_round_that_waits_for_a_segments_rows_ends_when_the_next_leaves_that_s
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_job_that_takes_a_segment_back_in_orders_no_other_until_that_has_cut() {
+    let mut open = Open::start(WIDE, "group").await;
+    let (objects, rows) = (open.cluster.objects.split_off(24), open.cluster.rows.split_off(24 * WIDE.rows_per_box));
+    open.round().await;
+    open.job().await;
+    open.cluster.objects.extend(objects);
+    open.cluster.rows.extend(rows);
+    let (back_at, early) = (Instant::now() + Duration::from_secs(20), Arc::new(AtomicUsize::new(0)));
+    for node in (0..30).map(NodeId) {
+        open.cluster.network.intercept(node, |service, handler| {
+            let early = early.clone();
+            Arc::new(move |from, request| {
+                let is_order = service.0 == 26;
+                early.fetch_add(usize::from(is_order && node.0 < 24 && Instant::now() < back_at), Relaxed);
+                let (handler, due) = (handler.clone(), if is_order && node.0 >= 24 { back_at } else { Instant::now() });
+                Box::pin(tokio::time::sleep_until(due).then(move |()| handler(from, request)))
+            })
+        });
+    }
+    open.job().await;
+    assert_eq!((early.load(Relaxed), Instant::now() >= back_at), (0, true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_segment_takes_in_the_others_layers_while_it_waits_for_its_last_box() {
+    let mut open = Open::closed(&Vec::from_iter(32..40)).await;
+    sleep(Duration::from_secs(3)).await;
+    let calls = open.cluster.calls_across();
+    open.deliver(33..40, 300).await;
+    sleep(Duration::from_millis(500)).await;
+    assert_eq!(calls.lock().iter().filter(|&&it| it == 30).count(), 4);
+    open.deliver([32], 300).await;
+    sleep(Duration::from_millis(500)).await;
+    let stats = open.job().await;
+    assert_eq!(calls.lock().iter().filter(|it| [30, 31, 54].contains(it)).count(), 4, "{stats:#?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_new_charter_leaves_the_coordinator_only_three_times() {
     let mut open = Open::start(Setup { segments: 16, per_segment: 4, s: 1, rows_per_box: 200, ..WIDE }, "group").await;
     let recalls = Arc::new(AtomicUsize::new(0));

@@ -45,6 +45,8 @@ pub struct LedStage {
     pub is_new: AtomicBool,
     /// The objects of the last input that each segment has confirmed. An order lists only those beyond them.
     pub told: Mutex<BTreeMap<SegmentId, Vec<Contents>>>,
+    /// The segments that the last job had. Any other was out of reach then, and may still be.
+    pub in_reach: Mutex<Option<BTreeSet<SegmentId>>>,
     /// After the last round.
     pub share_bytes: Mutex<Vec<u64>>,
     /// Of each crew's results, as a round has left them.
@@ -53,8 +55,8 @@ pub struct LedStage {
 
 impl LedStage {
     pub fn new(standing: Arc<Standing>, is_new: bool) -> Arc<Self> {
-        let (told, share_bytes, samples) = Default::default();
-        Arc::new(Self { standing, is_new: is_new.into(), told, share_bytes, samples })
+        let (told, in_reach, share_bytes, samples) = Default::default();
+        Arc::new(Self { standing, is_new: is_new.into(), told, in_reach, share_bytes, samples })
     }
 
     pub fn sizes(&self) -> bets::Shares {

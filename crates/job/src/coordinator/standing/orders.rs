@@ -134,6 +134,9 @@ impl Run<'_> {
             if open.is_empty() || is_repeat && sources.have_gone_dark(&self.env.link) {
                 break;
             }
+            if !self.begin_with_suspects(led, (sources, &input), &call).await? {
+                continue;
+            }
             let works = allot(open.into_iter(), &input, &hosts);
             let Some(Passed { done, some_lag }) = self.pass(led, (sources, &input), &call, &works, is_repeat).await?
             else {
@@ -188,6 +191,31 @@ impl Run<'_> {
         // Those that lag have their part too.
         reaped.result_bytes = reaped.result_bytes * crews.len() as u64 / answered;
         Ok(reaped)
+    }
+
+    /// A segment that the last job has left out cuts its layers before any other is ordered to ask for them. False if it cannot.
+    async fn begin_with_suspects(
+        &mut self,
+        led: &LedStage,
+        (sources, input): (&Sources, &Input),
+        call: &Call,
+    ) -> Outcome<bool> {
+        if self.is_round || call.borrower.is_some() {
+            return Ok(true);
+        }
+        let mut works = allot(std::iter::empty(), input, &BTreeSet::new());
+        works.retain(|work| led.in_reach.lock().as_ref().is_some_and(|it| !it.contains(&work.segment)));
+        if !works.is_empty() {
+            let told = led.told.lock().clone();
+            let passed = self.pass(led, (sources, input), call, &works, false).await?;
+            if passed.is_none_or(|it| it.done.iter().any(Option::is_none)) {
+                return Ok(false);
+            }
+            // Their rows have yet to move, so they still count as new.
+            *led.told.lock() = told;
+        }
+        *led.in_reach.lock() = Some(input.keys().copied().collect());
+        Ok(true)
     }
 
     /// Gives a new charter to these segments before they have any input, so that they overhear the first files too.

@@ -5,6 +5,7 @@
 //!
 //! A segment whose files come far slower than its air would bring them is *late*. All its boxes lag then, so it pings none of them,
 //! and it waits longer for the last: to serve every other segment twice would cost it more.
+//! Meanwhile it takes in the others' layers.
 //!
 //! It is a guess at what the job will pin. Results go by their input, so a wrong guess costs only the time to add the difference.
 
@@ -17,6 +18,7 @@ use xorcast_model::{Digest, Keeper, NodeId, SegmentId, Shuffle, wire};
 use xorcast_net::{Class, Link};
 use xorcast_vault::Broadcast;
 
+use super::exchange;
 use super::state::Standing;
 use crate::attempts::{Attempt, Race, delegation};
 use crate::contents::Contents;
@@ -164,12 +166,35 @@ pub async fn run(worker: Arc<Shared>, standing: Arc<Standing>) -> Option<()> {
     until_heard(few).await;
     standing.hearing.send_modify(|it| it.note_lateness(link, closes_at));
     let lateness = hearing.borrow().lateness;
+    if !lateness.is_zero() && is_open() && delegation(link, &worker.neighbours().ok()?).owner == link.id() {
+        standing.planner.spawn(timeout(WAIT_MAX, import_meanwhile(worker.clone(), standing.clone())));
+    }
     tokio::select! { biased; () = until_heard(0) => {}, () = until_rest_lag(closes_at, async {}, grace + lateness) => {} }
     let delegates = delegation(link, &worker.neighbours().ok()?);
     (is_open() && delegates.neighbours.iter().take(CALLERS).any(|&it| it == link.id())).then_some(())?;
     let order = &order(&worker, &standing)?;
     let ask = |Attempt { node, .. }, _: &_| call(link, node, Class::Control, order);
     timeout(WAIT_MAX, Race::in_turn(link, vec![delegates], lateness.is_zero()).run(ask)).await.ok().map(drop)
+}
+
+/// The other segments' last layers are long there, and the air is idle.
+async fn import_meanwhile(worker: Arc<Shared>, standing: Arc<Standing>) -> Option<Brought> {
+    let wanted = standing.hearing.borrow().segments.iter().map(|&it| (it, None)).collect();
+    let (task, crew) = (Task { is_urgent: true, ..task(&standing) }, standing.crew_of(worker.segment().ok()?)?);
+    exchange::import(&worker, &standing, &task, crew, wanted).await.ok()
+}
+
+fn task(standing: &Standing) -> Task {
+    let are_results_large = standing.notes.lock().are_results_large;
+    Task {
+        charter: standing.id,
+        plan: standing.charter.standing.key,
+        job: standing.id,
+        reduce: if are_results_large { Reduce::Nothing } else { Reduce::Changed },
+        is_round: false,
+        is_background: false,
+        is_urgent: !are_results_large,
+    }
 }
 
 fn order(worker: &Shared, standing: &Standing) -> Option<Order> {
@@ -179,19 +204,10 @@ fn order(worker: &Shared, standing: &Standing) -> Option<Order> {
     let cut = BTreeSet::from_iter(layers.iter().flat_map(|it| &it.objects).map(|&(input, it)| Contents::of(input, it)));
     let hearing = standing.hearing.borrow();
     let added = Manifest::from_iter(hearing.uncut.iter().filter(|it| !cut.contains(it.0)).map(|it| it.1.0.clone()));
-    let are_results_large = standing.notes.lock().are_results_large;
     Some(Order {
-        task: Task {
-            charter: standing.id,
-            plan: standing.charter.standing.key,
-            job: standing.id,
-            reduce: if are_results_large { Reduce::Nothing } else { Reduce::Changed },
-            is_round: false,
-            is_background: false,
-            is_urgent: !are_results_large,
-        },
+        task: task(standing),
         input: Input::from([(own, base + added.iter().map(Entry::contents).sum())]),
-        crew: standing.charter.crews.iter().position(|crew| crew.segment == own).map(|crew| crew as u16),
+        crew: standing.crew_of(own),
         listing: Some(Listing { base, added: wire::encode_compressed(&added) }),
         terms: Terms { shuffle: Shuffle::Coded, may_overhear: true, returned_bytes_max: 0, is_ahead: true },
         briefing: Briefing { notes: None, lasts: Duration::ZERO, closes_in: None, is_first: false, borrower: None },

@@ -173,6 +173,10 @@ impl Standing {
         self.charter.crews.get(usize::from(crew)).ok_or_else(|| Failure::of_box("there is no such crew"))
     }
 
+    pub(super) fn crew_of(&self, segment: SegmentId) -> Option<u16> {
+        (0..).zip(&self.charter.crews).find(|it| it.1.segment == segment).map(|it| it.0)
+    }
+
     pub fn ranges(&self, ShareId { crew, number }: ShareId) -> Outcome<&Vec<TokenRange>> {
         let share = self.crew(crew)?.shares.get(usize::from(number));
         Ok(&share.ok_or_else(|| Failure::of_box("there is no such share"))?.ranges)
