@@ -37,8 +37,8 @@ const WAIT_MIN: Duration = Duration::from_secs(20);
 const HOLDERS_NAMED: usize = 3;
 /// One faulty box makes a crew about this late, and the rest of its segment is as good as any.
 const LAG_GRACE: Duration = Duration::from_millis(250);
-/// Parts differ in size, and a stand-in has all results to fetch.
-const TOLERANCE: Tolerance = Tolerance { factor: 1.5, grace: Duration::from_millis(100) };
+/// A needless stand-in costs only air that is idle by then, and a part that the sweep removes.
+const TOLERANCE: Tolerance = Tolerance { factor: 1.25, grace: Duration::from_millis(50) };
 /// A lagging crew's results go through another box if that takes no longer. Otherwise its air, not its processors, sets the time.
 const RELAYED_AIRTIME_MAX: Duration = Duration::from_millis(100);
 
@@ -180,14 +180,19 @@ impl Writers {
         LAG_GRACE.mul_f64(self.env.link.slowness())
     }
 
-    /// The delegates that have reported without lagging, and still keep pace, as far as writers and partners need them. That of
-    /// the coordinator's busy segment comes last.
-    fn prompt(&self) -> Vec<NodeId> {
-        let (link, grid, all) = (&self.env.link, self.env.link.grid(), self.reports.so_far());
+    /// The delegates that have reported without lagging, the first first.
+    fn on_time(&self) -> Vec<NodeId> {
+        let all = self.reports.so_far();
         let lagging_from = lagging_from(&all, self.crews(), self.grace());
-        let prompt = all.values().filter(|it| lagging_from.is_none_or(|from| it.at <= from));
-        let prompt = prompt.sorted_by_key(|it| it.at).map(|it| it.delegate);
-        let mut prompt = Vec::from_iter(prompt.filter(|&it| link.keeps_pace(it)).unique_by(|&it| grid.segment_of(it)));
+        let on_time = all.values().filter(|it| lagging_from.is_none_or(|from| it.at <= from));
+        on_time.sorted_by_key(|it| it.at).map(|it| it.delegate).collect()
+    }
+
+    /// Those of them that still keep pace, as far as writers and partners need them. That of the coordinator's busy segment comes last.
+    fn prompt(&self) -> Vec<NodeId> {
+        let (link, grid) = (&self.env.link, self.env.link.grid());
+        let prompt = self.on_time().into_iter().filter(|&it| link.keeps_pace(it));
+        let mut prompt = Vec::from_iter(prompt.unique_by(|&it| grid.segment_of(it)));
         if !self.boxes.is_empty() {
             prompt.truncate(2 * self.boxes.len() + 1);
         }
@@ -234,15 +239,13 @@ impl Writers {
         let (link, grid, prompt) = (self.env.link.clone(), self.env.link.grid(), self.prompt());
         let relays = prompt.iter().copied().filter(|&it| grid.segment_of(it) != grid.segment_of(link.id()));
         let mut relays = relays.sorted_by_key(|it| self.boxes.contains(it)).cycle();
-        let lagging_from = lagging_from(&self.reports.so_far(), self.crews(), self.grace());
-        let lagging = self.reports.so_far().into_values().filter(|it| lagging_from.is_some_and(|from| it.at > from));
-        let lagging = BTreeSet::from_iter(lagging.map(|it| it.summary.id));
+        let on_time = BTreeSet::from_iter(self.on_time().into_iter().map(|it| grid.segment_of(it)));
         let mut name = |&(delegate, summary): &(NodeId, &BundleSummary)| {
             if let Some(known) = self.named.get(&summary.id) {
                 return known.clone();
             }
             let is_small = link.airtime(grid.segment_of(delegate), summary.bytes) <= RELAYED_AIRTIME_MAX;
-            let relay = if is_small && lagging.contains(&summary.id) { relays.next() } else { None };
+            let relay = if is_small && !on_time.contains(&grid.segment_of(delegate)) { relays.next() } else { None };
             let holders = holders(&link, delegate).into_iter().take(HOLDERS_NAMED).collect();
             let (source, node) = (BundleSource { id: summary.id, relay, holders }, relay.unwrap_or(delegate));
             let (link, request) =
