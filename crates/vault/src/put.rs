@@ -257,7 +257,8 @@ impl Vault {
 
     /// Whether so few boxes are up that no input can be stored.
     pub fn lacks_boxes(&self) -> bool {
-        self.boxes_up() < self.boxes_needed(Protection::Shards)
+        let (link, needed) = (&self.0.link, self.boxes_needed(Protection::Shards));
+        link.grid().nodes().filter(|&node| link.is_up(node)).take(needed).count() < needed
     }
 
     fn boxes_up(&self) -> usize {
