@@ -29,6 +29,7 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 | [Layers and orders](layers-and-orders.md) | Cells keep rows and results by content, and a job is one order that any leader can repeat |
 | [Checking the layers](checking-the-layers.md) | The simulator's oracles and planted bugs for them |
 | [From the close to the client](close-to-client.md) | Each step up to the client's last byte, and what was taken off it |
+| [Writers beside the crews](writers-beside-the-crews.md) | No part of an output settles before the last file, so the first crews to finish write it, and gather while the others work |
 | [The large grid](large-grid.md) | Runs on 2,000 real processes: a collapse, its end, and where the time now goes |
 | [Stalled segments](stalled-segments.md) | To rebuild a segment's rows kept it down, so it is waited for |
 | [Rows of named keys](sifting.md) | Holders pick out one feeder's rows, and the query is no job |
