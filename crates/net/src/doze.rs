@@ -28,6 +28,7 @@ impl Doze {
     pub fn until(&mut self, now: Time, frames: usize, room: Duration) -> Option<Time> {
         let span = room.saturating_sub(BURST).min(SPAN_MAX);
         self.frames += frames;
+        self.was_busy |= self.frames >= FRAMES_MIN && now < self.counted_from + span;
         if now >= self.counted_from + span {
             let spans = (now - self.counted_from).div_duration_f32(span);
             // Half as many keep it up, since to begin and to end cost a system call each.

@@ -366,8 +366,8 @@ impl Courier {
     }
 
     /// It does not wake boxes that doze.
-    pub fn multicast_unhurried(&mut self, audience: Audience, class: Class, frame: &Frame) {
-        self.seal(Recipient::Many(audience), Some(self.introduction(0, true)), class, frame, [&[], &[]]);
+    pub fn multicast_unhurried(&mut self, audience: Audience, class: Class, frame: &Frame, payload: &[u8]) {
+        self.seal(Recipient::Many(audience), Some(self.introduction(0, true)), class, frame, [payload, &[]]);
     }
 
     fn introduction(&self, receiver_tag: u32, flag: bool) -> Introduction {

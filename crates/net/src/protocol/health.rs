@@ -108,7 +108,7 @@ impl Watch {
     pub fn broadcast(&self, frame: &Frame, may_wait: bool, courier: &mut Courier) {
         match self.is_limited {
             true => {}
-            false if may_wait => courier.multicast_unhurried(Audience::EVERYONE, Class::Control, frame),
+            false if may_wait => courier.multicast_unhurried(Audience::EVERYONE, Class::Control, frame, &[]),
             false => _ = courier.multicast(Audience::EVERYONE, Class::Control, frame, [&[], &[]]),
         }
         for node in self.unreached(courier) {

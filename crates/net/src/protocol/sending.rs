@@ -545,7 +545,7 @@ impl Sending {
                 }
             }
             if quiet && is_unhurried {
-                courier.multicast_unhurried(Audience::of(transfer.waiting()), class, &transfer.poll(true));
+                courier.multicast_unhurried(Audience::of(transfer.waiting()), class, &transfer.poll(true), &[]);
             } else if quiet {
                 transfer.poll_quietly(key, courier);
             }

@@ -9,11 +9,13 @@ use super::bulk::BulkLane;
 use super::caller::Ticket;
 use super::context::{Context, Event};
 use super::frame::{Frame, Spraying};
-use super::header::{Audience, DATAGRAM_BYTES_MAX, FRAMING_BYTES};
+use super::header::{Audience, DATAGRAM_BYTES_MAX, FRAMING_BYTES, Header};
 use super::schedule::{Lane, Work};
 use crate::{Class, SPRAY_BYTES_MAX, Service, Urgency};
 
 const OVERHEAD_BYTES: usize = FRAMING_BYTES + DATAGRAM_BYTES_MAX - SPRAY_BYTES_MAX;
+/// Nobody waits for control that may be lost. So much leaves room for the header that says so.
+const NOTE_BYTES_MAX: usize = SPRAY_BYTES_MAX + Header::len(true, false) - Header::len(true, true);
 
 pub struct Spray {
     pub service: Service,
@@ -76,8 +78,11 @@ impl Sprays {
         while courier.cost_bytes < cost_bytes_max
             && let Some((mask, payload)) = spray.frames.pop_front()
         {
-            if mask & others & !deaf != 0 {
-                courier.multicast(Audience::of(nodes(mask & others & !deaf)), spray.class, &frame, [&payload, &[]]);
+            let (hearers, is_note) = (mask & others & !deaf, !spray.class.is_bulk() && payload.len() <= NOTE_BYTES_MAX);
+            if hearers != 0 && is_note {
+                courier.multicast_unhurried(Audience::of(nodes(hearers)), spray.class, &frame, &payload);
+            } else if hearers != 0 {
+                courier.multicast(Audience::of(nodes(hearers)), spray.class, &frame, [&payload, &[]]);
             }
             for node in nodes(mask & deaf) {
                 courier.send_with(node, spray.class, &frame, [&payload, &[]]);
