@@ -89,6 +89,10 @@ impl Sprays {
             }
         }
         if spray.frames.is_empty() {
+            if spray.class.is_bulk() && others & !deaf != 0 {
+                // It answers no greeting, and only wakes those that doze over the last frames.
+                courier.multicast(Audience::of(nodes(others & !deaf)), Class::Control, &Frame::Welcome(0), [&[], &[]]);
+            }
             self.0.remove(&ticket);
             events.push(Event::Sprayed(ticket));
         } else {
