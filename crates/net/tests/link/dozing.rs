@@ -124,3 +124,21 @@ async fn a_segment_whose_boxes_all_stall_does_not_flood_itself() {
     }
     assert!(shares.iter().sum::<f64>() < 0.35 * shares.len() as f64, "{shares:.2?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_moment_of_loss_does_not_double_all_later_calls() {
+    let rig = Rig::new(1, 2).await;
+    let call = || rig.links[0].call(NodeId(1), ECHO, Class::Control, noise(9));
+    call().await.unwrap();
+    rig.lose(1.0);
+    let (reply, ()) = tokio::join!(call(), async {
+        sleep_ms(10).await;
+        rig.lose(0.0);
+    });
+    reply.unwrap();
+    for _ in 0..2000 {
+        call().await.unwrap();
+    }
+    let copies = rig.links[1].counters().repeated;
+    assert!((1..=500).contains(&copies), "{copies}");
+}
