@@ -1,7 +1,7 @@
 # Dozing through multicast
 
 **Chosen:** while multicast flows, a box leaves most of it in the socket for up to 20 ms, and every frame carries the time when it arrived.
-@SUMMARY@
+That halves the link's time on plain multicast at 20 Mbit/s. **In a window of the main job it saves only 35%, so the aim of half is missed.**
 
 ## The problem
 
@@ -41,7 +41,15 @@ The mark is a bit of the long header that multicast did not use, so 0.8.0 reads 
 The emulator's columns are for dozing alone, and those of UDP for all changes here. UDP's include the bridge's copies, which run in the sender's time.
 Behind `tbf`, with its burst, all boxes' sprays at 200 Mbit/s counted 98.6% before and 94.8% after. Headers allow 95%, so the first was ahead of the share.
 
-@BENCH@
+The fleet grid with 2 x 25 boxes, for one window without faults, with right answers. One run each, under `perf`, before the calendar was mended and before notes could wait.
+
+| | Before | After |
+|---|---|---|
+| The links' threads, CPU-seconds of the whole run | 38.2 | 24.6 |
+| The emulators | 10.8 | 6.7 |
+| All boxes, from the close | 8.7 | 7.1 |
+| Control on the busiest segment, seconds of the window | 3.1 | 2.6 |
+| The result, seconds | 1.78 | 1.73 |
 
 ## What went wrong on the way
 

@@ -321,7 +321,11 @@ impl Calendar {
     fn note_news(&mut self, at: Micros) {
         let (silence, round) = (at - self.news_at, self.paced(ROUND));
         if (round / 2..self.paced(STALL_MAX)).contains(&silence) {
-            for it in self.neighbours.values_mut().filter(|it| it.may_stall && it.is_expected(self.news_at, round)) {
+            let stalled = self.neighbours.values_mut().filter(|it| it.may_stall && it.is_expected(self.news_at, round));
+            let stalled = Vec::from_iter(stalled);
+            // Fewer fit a round even with the longest slots.
+            let are_many = stalled.len() as i64 >= ROUND / SLOT_MAX;
+            for it in stalled.into_iter().filter(|_| are_many) {
                 (it.slot, it.may_stall) = (it.slot.map(|(start, airtime)| (start + silence, airtime)), false);
             }
         }
