@@ -11,7 +11,7 @@ A claim on each side of a stall also looked like several that had asked for news
 
 **Test.** `a_segment_whose_boxes_all_stall_does_not_flood_itself`, in the link's tests. Over its twelve cases, the other frames came to 1.5 times the files before, and 0.3 now.
 
-**Cost.** The share of a sender that dies or stalls alone stays unused for 40 ms more. **It is not all gone:** the slots that fell due during a stall are still used at once, and stops of 200 ms still cost 300 to 1,300 drops.
+**Cost.** The share of a sender that dies or stalls alone stays unused for 40 ms more. **It is not all gone:** the slots that fell due during a stall are still used at once, and stops of 200 ms still cost 650 to 1,750 drops.
 
 **Failed attempts.** Giving up a slot that opens late left almost no drops, but took 20 to 60% longer where the stops were 33 ms, and a lone slow box would never send. Booking it again took up to 20% longer, and halved the drops. Beginning anew with small slots changed nothing.
 Excusing the silence of any number made some short calls wait 10 ms for a sender that had ended.
