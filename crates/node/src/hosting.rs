@@ -67,12 +67,13 @@ pub(crate) async fn run_schedules(node: Node) {
             let node = node.clone();
             async move { node.highest_counts(&object).await.ok().flatten() }
         };
+        // Unboxed, they are moved about as one, and that took three quarters of a thread's stack.
         tokio::join!(
-            scheduler.run(&lead),
-            retention::keep(&node, lead.clone()),
-            node.live.brief(&lead, tally, read),
-            node.keep_examining(&lead),
-            crate::give_up::keep_giving_up(&node, &lead)
+            Box::pin(scheduler.run(&lead)),
+            Box::pin(retention::keep(&node, lead.clone())),
+            Box::pin(node.live.brief(&lead, tally, read)),
+            Box::pin(node.keep_examining(&lead)),
+            Box::pin(crate::give_up::keep_giving_up(&node, &lead))
         );
     };
     tokio::join!(biased; node.catalog.while_leading(duties), scheduler.run_on_every_box());
