@@ -604,12 +604,15 @@ class Mqtt(unittest.TestCase):
         self.run_guard("ExecStopPost", "signal" if self.broker.wait() else "success")
         self.start_broker()
 
-    def start_collector(self) -> subprocess.Popen[str]:
+    def launch_collector(self) -> subprocess.Popen[str]:
         words = f"collect --mqtt mqtt://127.0.0.1:{self.port} --topic meters/# --table {self.table} --precision s"
         spool = node(2)["spool_dir"]
-        process = self.start(
+        return self.start(
             PROGRAM, *words.split(), "--broker-keeps-all", "--spool", spool
         )
+
+    def start_collector(self) -> subprocess.Popen[str]:
+        process = self.launch_collector()
         assert process.stderr and any("collecting" in it for it in process.stderr)
         return process
 
@@ -640,6 +643,37 @@ class Mqtt(unittest.TestCase):
         self.publish([csv(range(33, 61))], "-q 1 -s")
         eventually(lambda: totals("crashed", "--provisional") == "114,114.000")
         self.assertIsNone(totals("crashed"))
+
+    def test_a_session_that_an_unanswered_try_has_made_is_not_the_old_one(self) -> None:
+        self.set_up("unanswered")
+        collector = self.start_collector()
+        self.publish([csv(range(30))], "-q 1 -s")
+        eventually(lambda: totals("unanswered", "--provisional") == "60,60.000")
+        collector.kill()
+        self.restart_broker(signal.SIGKILL)
+        self.publish([csv(range(30, 33))], "-q 1 -s")
+        self.broker.send_signal(signal.SIGSTOP)
+        collector = self.launch_collector()
+        eventually(self.has_unread_connect)
+        collector.kill()
+        collector.wait()
+        self.broker.send_signal(signal.SIGCONT)
+        eventually(lambda: not self.has_unread_connect())
+        self.start_collector()
+        self.publish([csv(range(33, 61))], "-q 1 -s")
+        eventually(lambda: totals("unanswered", "--provisional") == "114,114.000")
+        self.assertIsNone(totals("unanswered"))
+
+    def has_unread_connect(self) -> bool:
+        """The end of a connection counts as one byte."""
+        sockets = (it.split() for it in Path("/proc/net/tcp").read_text().splitlines())
+        own = (it for it in sockets if it[1] == f"0100007F:{self.port:04X}")
+        return any(it[3] != "0A" and int(it[4].split(":")[1], 16) > 1 for it in own)
+
+    def test_no_window_is_final_and_empty_once_a_collector_has_begun(self) -> None:
+        self.set_up("begun")
+        self.start_collector()
+        self.assertIsNone(totals("begun"))
 
     def test_a_new_sources_first_message_is_missed_if_it_is_too_large(self) -> None:
         self.set_up("dumped")
@@ -680,10 +714,6 @@ class Mqtt(unittest.TestCase):
         self.restart_broker(signal.SIGTERM)
         self.start_collector()
         publish([csv(range(55, 61))], "-q 1 -s")
-        # The grid knows of a collector that was not announced only once it has delivered.
-        bounds = f"ts >= '{iso(START - WINDOW_S)}' AND ts < '{iso(START + WINDOW_S)}'"
-        all_rows = f"SELECT count(*) FROM broker WHERE {bounds}"
-        eventually(lambda: xorcast("sql --provisional", all_rows).split()[-1] != "0")
         eventually(lambda: totals("broker") is not None)
         self.assertEqual(totals("broker"), "120,120.000")
         refused = Path(node(2)["spool_dir"], ".streams/broker/box/refused")

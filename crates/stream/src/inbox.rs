@@ -257,7 +257,9 @@ impl Streams {
             None => stream.was_fed_before(own),
         };
         match stream.map_err(ingest::Error::from)?.filter(had_another) {
-            None => Ok(Taken::default()),
+            None if heard_unix_ms.is_some() => Ok(Taken::default()),
+            // The broker keeps its messages from now on, so no window may be final without it.
+            None => Ok(self.owe(table, source).await.map(|()| Taken::default())?),
             Some(_) => Err(ingest::Error::Invalid(
                 "this source had another collector before, and the broker may not have kept the messages since for this one".into(),
             )

@@ -22,6 +22,8 @@ use crate::host::now_unix_ms;
 const MESSAGE_BYTES_MAX: usize = INBOX_FILE_BYTES_MAX / 2;
 /// Its time of change is that of the last message or connection. Setting that takes no sync.
 pub const SESSION_FILE: &str = ".session";
+/// It is there from before a try to connect until the broker's answer has been noted.
+const TRY_FILE: &str = ".connecting";
 /// A file has more only if it is one row, or one message of CSV.
 const FILE_BYTES: usize = 1 << 20;
 /// The box is another user of the spool's group, and must remove what it has taken.
@@ -73,6 +75,28 @@ impl Folder {
         let file = WholeFile::create(&self.path.join(name))?;
         share_with_group(file.draft.as_file(), GROUP_FILE_MODE);
         file.finish_with(content)
+    }
+
+    /// Gives whether an earlier try got no answer.
+    pub fn note_try(&mut self) -> Result<bool> {
+        match self.read(TRY_FILE)? {
+            Some(_) => Ok(true),
+            None => self.write(TRY_FILE, b"").map(|()| false),
+        }
+    }
+
+    pub fn note_answer(&mut self) -> Result<()> {
+        let path = self.path.join(TRY_FILE);
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(bad_file(&path)(error)),
+            _ => Ok(()),
+        }
+    }
+
+    /// The mark with which this folder began, until the box has taken it.
+    pub fn beginning(&self) -> Result<Option<PathBuf>> {
+        let is_first = |path: &PathBuf| name_of(path).split_once('.').is_some_and(|it| it.1 == INBOX_BEGINNING);
+        Ok(fs::read_dir(&self.path)?.flatten().map(|it| it.path()).find(is_first))
     }
 
     /// Has the box hold back the windows that may lack rows. It keeps `evidence` in `refused/`.

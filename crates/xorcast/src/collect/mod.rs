@@ -16,7 +16,9 @@ use rumqttc::{
     AsyncClient, ConnectReturnCode, ConnectionError, Event, MqttOptions, Packet, QoS, SubscribeFilter,
     SubscribeReasonCode, Transport,
 };
+use tokio::net::TcpStream;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::timeout;
 use xorcast_node::stream::OWN_SOURCE;
 
 use self::folder::{Folder, SESSION_FILE};
@@ -36,9 +38,17 @@ const MESSAGES_BYTES_MAX: usize = 16 << 20;
 /// wait for `listen` while that waits for it.
 const REQUESTS_MAX: usize = 1 << 17;
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
+const KNOCK_WAIT: Duration = Duration::from_secs(5);
+/// Long, because a try that is given up leaves the session in doubt.
+const ANSWER_WAIT: Duration = Duration::from_secs(60);
+const BOX_WAIT: Duration = Duration::from_secs(10);
+const BOX_POLL: Duration = Duration::from_millis(50);
+const UNKNOWN_TO_THE_GRID: &str = "the box has not told the grid of this collector yet. Until it has, results do without \
+    these rows, unless the source was announced with `xorcast table start-feeding`";
 const MISSED_MESSAGES: &str = "the broker may have dropped messages while this collector was away. The windows that may \
     lack some wait for `xorcast table declare-lost`. To ride out breaks, set the broker up as examples/mosquitto does, and \
-    give --broker-keeps-all. It then happens only if the broker has forgotten this collector, or sends with QoS 0";
+    give --broker-keeps-all. It then happens only if the broker has forgotten this collector, has left a try to \
+    connect unanswered, or sends with QoS 0";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -105,11 +115,10 @@ pub async fn collect(args: Args) -> Result<()> {
     let heard = Arc::new(Heard::open(path.clone()).map_err(bad_file(&path))?.into());
     let mut collector = Collector { args, folder: Arc::new(folder.into()), heard, trouble: String::new() };
     loop {
-        // On a new connection a message's number may be another's, so nothing of the last one is kept.
-        let ((client, events), (sender, packets)) =
-            (AsyncClient::new(options.clone(), REQUESTS_MAX), mpsc::channel(MESSAGES_MAX));
-        let listening = tokio::spawn(listen(Connection::new(events), sender));
-        let (error, ()) = tokio::try_join!(async { listening.await? }, collector.keep(&client, packets))?;
+        let error = match knock(&options).await {
+            Ok(()) => collector.connect(&options).await?,
+            Err(error) => error,
+        };
         if std::mem::replace(&mut collector.trouble, error.to_string()) != collector.trouble {
             eprintln!("warning: the broker will be tried again: {error}");
         }
@@ -156,6 +165,28 @@ fn options(args: &Args, folder: &Folder) -> Result<MqttOptions> {
     Ok(options)
 }
 
+/// The box takes a folder's `beginning` only once the source's windows wait for it.
+async fn say_once_taken(beginning: Option<PathBuf>, words: String) {
+    let taken = async {
+        while beginning.as_ref().is_some_and(|it| it.exists()) {
+            tokio::time::sleep(BOX_POLL).await;
+        }
+    };
+    if timeout(BOX_WAIT, taken).await.is_err() {
+        eprintln!("warning: {UNKNOWN_TO_THE_GRID}");
+    }
+    eprintln!("{words}");
+}
+
+/// Whether the broker's port takes a connection. The library would not say whether a try that timed out had got that far.
+async fn knock(options: &MqttOptions) -> Result<(), ConnectionError> {
+    let (host, port) = options.broker_address();
+    timeout(KNOCK_WAIT, TcpStream::connect(format!("{host}:{port}")))
+        .await
+        .map_err(|_| ConnectionError::NetworkTimeout)??;
+    Ok(())
+}
+
 /// Until the connection ends. Gives why.
 async fn listen(mut events: Connection, packets: mpsc::Sender<Queued>) -> Result<ConnectionError> {
     let room = Arc::new(Semaphore::new(MESSAGES_BYTES_MAX));
@@ -169,19 +200,44 @@ async fn listen(mut events: Connection, packets: mpsc::Sender<Queued>) -> Result
                 drop(room.acquire().await?);
             }
             Ok(Event::Outgoing(_)) => {}
-            Err(ConnectionError::ConnectionRefused(code)) if code != ConnectReturnCode::ServiceUnavailable => {
-                return Err(bad_input(format!("the broker refuses this client: {code:?}")));
-            }
             Err(error) => return Ok(error),
         }
     }
 }
 
 impl Collector {
+    /// Until the connection ends. Gives why.
+    async fn connect(&mut self, options: &MqttOptions) -> Result<ConnectionError> {
+        let was_unanswered = self.on_disk(Folder::note_try).await?;
+        // On a new connection a message's number may be another's, so nothing of the last one is kept.
+        let ((client, mut events), (sender, packets)) =
+            (AsyncClient::new(options.clone(), REQUESTS_MAX), mpsc::channel(MESSAGES_MAX));
+        events.network_options.set_connection_timeout(ANSWER_WAIT.as_secs());
+        let listening = tokio::spawn(listen(Connection::new(events), sender));
+        let (error, ()) = tokio::try_join!(async { listening.await? }, self.keep(&client, packets, was_unanswered))?;
+        // These come before a broker makes a session.
+        if matches!(error, ConnectionError::Io(_) | ConnectionError::Tls(_) | ConnectionError::ConnectionRefused(_))
+            && !was_unanswered
+        {
+            self.on_disk(Folder::note_answer).await?;
+        }
+        match error {
+            ConnectionError::ConnectionRefused(code) if code != ConnectReturnCode::ServiceUnavailable => {
+                Err(bad_input(format!("the broker refuses this client: {code:?}")))
+            }
+            error => Ok(error),
+        }
+    }
+
     /// Serves one connection. A request fails only if that has ended, and the next one then makes up for it.
-    async fn keep(&mut self, client: &AsyncClient, mut packets: mpsc::Receiver<Queued>) -> Result<()> {
+    async fn keep(
+        &mut self,
+        client: &AsyncClient,
+        mut packets: mpsc::Receiver<Queued>,
+        was_unanswered: bool,
+    ) -> Result<()> {
         let Some((Packet::ConnAck(answer), _)) = packets.recv().await else { return Ok(()) };
-        let (mut plan, mut batch) = (self.begin(client, answer.session_present).await?, Vec::new());
+        let (mut plan, mut batch) = (self.begin(client, answer.session_present, was_unanswered).await?, Vec::new());
         while packets.recv_many(&mut batch, MESSAGES_MAX).await > 0 {
             let mut messages = Vec::new();
             for (packet, _) in &batch {
@@ -216,17 +272,20 @@ impl Collector {
         Ok(())
     }
 
-    async fn begin(&mut self, client: &AsyncClient, is_session_present: bool) -> Result<Plan> {
+    async fn begin(&mut self, client: &AsyncClient, is_session_present: bool, was_unanswered: bool) -> Result<Plan> {
         let noted = self.on_disk(|folder| folder.read(SESSION_FILE)).await?;
         let session = noted.and_then(|it| serde_json::from_str(&it).ok()).unwrap_or_else(Session::unknown);
         let report = if session == Session::default() { Folder::report_beginning } else { Folder::report_return };
         self.on_disk(report).await?;
-        let plan = session.plan(&self.args.topic, is_session_present, self.args.broker_keeps_all);
+        // If the broker had lost the session, that try has made an empty one, which it now calls present.
+        let keeps_all = self.args.broker_keeps_all && (!was_unanswered || session == Session::default());
+        let plan = session.plan(&self.args.topic, is_session_present, keeps_all);
         if plan.has_lost_messages {
             eprintln!("warning: {MISSED_MESSAGES}");
         }
         // This connection may end at any step. And messages may come before the subscription is granted.
         self.note(&plan.noted, plan.has_lost_messages).await?;
+        self.on_disk(Folder::note_answer).await?;
         // A broker that has crashed may have the session as it was before a topic was added.
         let topics = self.args.topic.iter().map(|it| SubscribeFilter::new(it.clone(), QoS::AtLeastOnce));
         _ = client.subscribe_many(topics).await;
@@ -242,7 +301,8 @@ impl Collector {
         plan.noted.clone_from(&plan.session);
         self.note(&plan.noted, plan.has_lost_messages).await?;
         self.trouble.clear();
-        eprintln!("collecting {} for table {}", self.args.topic.join(" and "), self.args.table);
+        let words = format!("collecting {} for table {}", self.args.topic.join(" and "), self.args.table);
+        tokio::spawn(say_once_taken(self.on_disk(|folder| folder.beginning()).await?, words));
         Ok(())
     }
 
