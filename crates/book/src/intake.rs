@@ -42,6 +42,7 @@ impl State {
 
     pub(crate) fn take_in(&mut self, mut command: Command) -> Verdict {
         self.condemned.check_ids(command.object_ids())?;
+        self.check_is_not_from_before_restore(&command)?;
         let (deed, subject) = (command.describe(), command.subject());
         let (mut altered, mut dropped, mut unconfirmed, mut outdated) = (None, None, None, Vec::new());
         let sets_retention = matches!(command, Command::SetRetention { .. });

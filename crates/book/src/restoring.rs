@@ -122,6 +122,13 @@ impl State {
         self.restores.under_way.is_some()
     }
 
+    /// A restored table keeps the positions of its former grid. So they do not show that what a box has prepared, for a table
+    /// that was dropped here, is older.
+    pub(crate) fn check_is_not_from_before_restore(&self, command: &xorcast_input::Command) -> Result<(), Refusal> {
+        let is_older = command.prepared_at().is_some_and(|at| Some(at) < self.restores.finished_at);
+        if is_older && self.rules().has(Rule::OrderedRecovery) { Err(Refusal::Swept) } else { Ok(()) }
+    }
+
     /// A grid that is put to other use gives its restore up.
     pub(crate) fn drop_overtaken_restore(&mut self) {
         if self.is_being_restored() && !self.is_empty() {

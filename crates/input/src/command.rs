@@ -195,6 +195,20 @@ impl Command {
         self.objects().map(|object| object.id).chain(mended.into_iter().flatten().copied())
     }
 
+    /// How far the log had come when its sender last looked at the table, if it rests on that.
+    pub fn prepared_at(&self) -> Option<Position> {
+        match self {
+            Self::LoadLookup { seen, .. } => Some(*seen),
+            Self::Intake { intake, .. } => match intake.unwrapped() {
+                Intake::Deliver(delivery) => Some(delivery.stored_after),
+                Intake::Load { files, .. } => files.iter().map(|it| it.stored_after).min(),
+                Intake::Receipt { seen, .. } | Intake::Stream { seen, .. } => Some(*seen),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
     pub fn opens_a_spool(&self) -> bool {
         matches!(self, Self::Intake { intake: Intake::OpenSpool { .. }, .. })
     }

@@ -11,6 +11,27 @@ fn alter(name: &str, id: Position, to: &str) -> Command {
 }
 
 #[test]
+fn a_restored_table_takes_no_file_that_was_read_before_the_restore() {
+    let bytes = cbor::encode(&after([]));
+    let mut state = after([]);
+    let (id, seen) = (state.input().table_id(TABLE).unwrap(), state.position() + 1);
+    let (key, point, digest, (settings, by)) = (1, String::from("p"), Digest::of(&bytes), Default::default());
+    let steps = [
+        RestoreStep::Begin { key, point: point.clone() },
+        RestoreStep::Piece { key, index: 0, bytes },
+        RestoreStep::Finish { key, point, digest, taken_unix_ms: 0, settings, by },
+    ];
+    let drop = InputCommand::DropTable { name: TABLE.into(), id, by: Stamp::default() };
+    apply(&mut state, [alter(TABLE, id, "other options"), drop.into()]);
+    apply(&mut state, steps.map(Command::Restore));
+    let read_at = |stored_after| {
+        intake(Intake::Deliver(Delivery { stored_after, ..delivery(Source::INGEST, vec![(nth(1), file(0, 1))]) }))
+    };
+    assert_eq!(state.apply(read_at(seen)), Err(Refusal::Swept));
+    state.apply(read_at(state.position())).unwrap();
+}
+
+#[test]
 fn a_change_is_for_one_table_and_shuts_out_files_that_were_read_before_it() {
     let mut state = after([add(file(0, 1)), Command::Submit(submission("j"))]);
     let (created_at, stored_after) = (state.input().table(TABLE).unwrap().created_at, state.position());
