@@ -207,6 +207,31 @@ fn a_date_starts_in_an_instants_zone_wherever_the_two_meet() {
     }
 }
 
+#[test]
+fn a_time_that_is_made_of_dates_is_read_in_an_instants_zone() {
+    let next = "($M + INTERVAL '1 day')";
+    let wrong = [
+        format!("{next} = $D + INTERVAL '1 day'"),
+        "$I >= $D + INTERVAL '30 minutes' AND $I < $D + TIME '00:31'".into(),
+        "$I BETWEEN $D + INTERVAL '1 minute' AND $D + INTERVAL '1 hour'".into(),
+        "$M = date_trunc('month', $D + 3)".into(),
+        "$M = $D::TIMESTAMP".into(),
+        "date_diff('minute', $D - INTERVAL '1 hour', $I) = 90".into(),
+        format!("least({next} + INTERVAL '1 hour', $D + INTERVAL '1 day') = {next}"),
+        format!("{next} = coalesce($D + INTERVAL '1 day', '9999-12-31')"),
+        format!("{next} IN (SELECT $D + INTERVAL '1 day')"),
+        format!("(SELECT count(*) = 1 FROM t JOIN (SELECT max($D + INTERVAL '1 day') AS e FROM t) d ON {next} = d.e)"),
+        "(SELECT count(*) = 1 FROM t, generate_series($D, $D + 2, INTERVAL '1 day') AS g (d) WHERE d = $M)".into(),
+        // These are in UTC.
+        "$I <> v AND $I = v - INTERVAL '2 hours' AND $I = TIMESTAMP '2026-06-30 22:30'".into(),
+        "$I = least(v - INTERVAL '2 hours', $D + INTERVAL '1 day')".into(),
+    ]
+    .into_iter()
+    .map(|expr| (outcome("(v TIMESTAMP)", &["2026-07-01 00:30"], &spelt(&expr)), expr))
+    .filter(|(found, _)| !found.as_ref().is_ok_and(|it| it == &["True"]));
+    assert_eq!(Vec::from_iter(wrong.map(|it| format!("{it:?}"))), [""; 0]);
+}
+
 /// `$I` is an instant in Paris, `$M` the midnight before it, and `$D` its date.
 fn spelt(expr: &str) -> String {
     let with_instant = expr.replace("$M", "date_trunc('day', $I)").replace("$I", "(v AT TIME ZONE 'Europe/Paris')");

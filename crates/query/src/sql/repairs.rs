@@ -7,19 +7,20 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::utils::{base_type, list_ndims};
 use datafusion::common::{NullEquality, Result, plan_err};
 use datafusion::functions_window::expr_fn::row_number;
-use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     Cast, Distinct, Expr, ExprFunctionExt, ExprSchemable, Join, LogicalPlan, TryCast, Window, cast,
 };
 
 use super::names::NAMED;
+use super::time::dated;
 use super::unify::{self, Meeting};
 use super::{frames, sorted_by_subquery};
 use crate::rewrite::{columns, keeping_names, named, project};
 
 pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let has_zones = dated::has_named_zone(&plan)?;
     let repaired = plan.transform_up_with_subqueries(|node| {
-        let schema = merge_schema(&node.inputs());
+        let schema = dated::schema_of(&node.inputs(), has_zones)?;
         let keeps_marks = calls_grouping(&node);
         let repair = |mut expr| {
             if let Expr::WindowFunction(call) = &mut expr {

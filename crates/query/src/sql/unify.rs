@@ -10,7 +10,7 @@ use itertools::Itertools;
 
 use super::kernel::{IDENTITY, Kernel};
 use super::planner::{UNIFY_ARGUMENTS, quoted};
-use super::time::{TIMESTAMP, zones};
+use super::time::{TIMESTAMP, dated, zones};
 use crate::rewrite::{aliased, columns, project};
 
 /// Marks a CASE for the planner, which has no other way to see one.
@@ -69,7 +69,7 @@ fn parts_of(data_type: &DataType) -> &[FieldRef] {
 /// Makes each date that meets an instant of a named zone its midnight there, also inside a row or list that is written
 /// out. Returns whether there was one.
 fn to_midnights(expr: &mut Expr, all: &[DataType], schema: &DFSchema) -> bool {
-    let Some(own) = expr.get_type(schema).ok().filter(|own| has_date_beside_zone(own, all)) else { return false };
+    let Some(own) = dated_type(expr, all, schema) else { return false };
     match expr {
         Expr::Alias(it) => to_midnights(&mut it.expr, all, schema),
         _ if own == DataType::Date32 => {
@@ -88,6 +88,13 @@ fn to_midnights(expr: &mut Expr, all: &[DataType], schema: &DFSchema) -> bool {
         }
         _ => false,
     }
+}
+
+/// Its type, if it has a date beside an instant of a named zone. A timestamp that is made of dates counts as one.
+fn dated_type(expr: &Expr, all: &[DataType], schema: &DFSchema) -> Option<DataType> {
+    let is_date = all.iter().any(zones::has_own_zone) && dated::is_made_of_dates(expr, schema);
+    let own = if is_date { DataType::Date32 } else { expr.get_type(schema).ok()? };
+    has_date_beside_zone(&own, all).then_some(own)
 }
 
 fn has_date_beside_zone(own: &DataType, all: &[DataType]) -> bool {
@@ -142,7 +149,7 @@ pub fn operands(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         Expr::ScalarFunction(call) if !KEEP_ARGUMENTS_APART.contains(&call.name()) && call.args.len() > 1 => {
             let all = items_and_lists(&call.args, schema);
-            let is_dated = |arg: &&mut Expr| arg.get_type(schema).is_ok_and(|it| has_date_beside_zone(&it, &all));
+            let is_dated = |arg: &&mut Expr| dated_type(arg, &all, schema).is_some();
             call.args.iter_mut().filter(is_dated).try_for_each(|arg| bring(arg, &all, AsOperands, schema).map(drop))?;
         }
         Expr::Case(case) => {
@@ -212,9 +219,9 @@ fn read_quoted_numbers(results: &mut [&mut Expr], schema: &DFSchema) -> Result<(
 }
 
 fn with_columns_among(plan: &Arc<LogicalPlan>, types: &[Vec<DataType>], meeting: Meeting) -> Result<Arc<LogicalPlan>> {
-    let mut exprs = columns(plan.schema());
-    let casts =
-        exprs.iter_mut().zip(types).map(|(expr, all)| bring(expr, all, meeting, plan.schema()).map(usize::from));
+    let (mut exprs, schema) =
+        (columns(plan.schema()), dated::schema_of(&[plan], types.iter().flatten().any(zones::has_own_zone))?);
+    let casts = exprs.iter_mut().zip(types).map(|(expr, all)| bring(expr, all, meeting, &schema).map(usize::from));
     if casts.sum::<Result<usize>>()? == 0 {
         return Ok(plan.clone());
     }

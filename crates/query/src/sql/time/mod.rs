@@ -1,6 +1,7 @@
 //! Dates, times and intervals. Every time counts microseconds, so the years 1 to 9999 fit.
 
 mod clock;
+pub mod dated;
 pub mod end_of_day;
 mod grid;
 pub mod intervals;

@@ -93,7 +93,7 @@ fn without_idle_cast(mut value: Expr, schema: &DFSchema) -> Expr {
 pub fn midnight(date: Expr, instant: &DataType) -> Expr {
     match instant {
         DataType::Timestamp(_, Some(zone)) if &**zone != NO_ZONE => TIMEZONE.call(vec![lit(&**zone), date]),
-        _ => cast(date, in_no_zone()),
+        _ => cast(cast(date, DataType::Date32), in_no_zone()),
     }
 }
 
