@@ -180,6 +180,9 @@ fn a_later_part_with_another_header_or_encoding_is_refused() {
     for (table, text) in [
         (REGISTER, "meter,feeder\nM1,F1\nFeeder,Meter\nF2,M2\n"),
         (REGISTER, "meter,feeder,x\nM1,F1,1\nmeter,feeder,y\nM2,F2,2\n"),
+        (REGISTER, "meter,feeder,phase\nM1,F1,a\nmeter,phase,circuit\nM2,b,F2\n"),
+        ("(day DATE, high DOUBLE)", "day,high\n2027-01-05,1\nday,low\n2027-01-05,0\n"),
+        ("(day DATE, high DOUBLE) WITH (null = ('day', 'low'))", "day,high\n2027-01-05,1\nday,low\n2027-01-05,0\n"),
         ("(meter VARCHAR)", "meter,x\nM1,1\nmeter,y\nM2,2\n"),
         ("(meter VARCHAR)", "meter,x\nM1,1\nx,meter\n2,M2\n"),
     ] {

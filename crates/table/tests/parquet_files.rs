@@ -106,6 +106,15 @@ fn dates_and_times_that_csv_would_refuse_are_refused() {
 }
 
 #[test]
+fn a_marker_that_is_spelled_out_in_full_is_known_in_32_bits() {
+    let file = one_column(Float32Array::from(vec![9.96921e36, 0.0]));
+    for kind in ["REAL", "DOUBLE"] {
+        let table = format!("(v {kind}) WITH (null = ('9.969209968386869e+36', '1e-60'))");
+        assert_eq!(read(&table, &file).as_deref(), Ok("\"\"\n0.0\n"));
+    }
+}
+
+#[test]
 fn a_null_marker_is_known_in_every_type() {
     let files = [
         one_column(Float64Array::from(vec![-999.9, 2.0])),

@@ -129,7 +129,9 @@ impl CsvFile {
                 self.options.decimal_mark = self.decimal_mark_shown();
             }
             self.check_swallowed_rows()?;
-            self.check_later_headers()?;
+            if self.may_convert_a_header() {
+                self.check_later_headers()?;
+            }
             self.check_ends(self.text.is_all_read && used == self.text.bytes.len())?;
             self.check_thousands().map_err(|bad| self.refuse(&bad))?;
             let batch = self.assemble(bad_rows.as_deref_mut())?;
@@ -170,7 +172,7 @@ impl CsvFile {
     fn assemble(&mut self, bad_rows: Option<&mut BadRows>) -> Result<RecordBatch, Fault> {
         let Some(bad_rows) = bad_rows else {
             let batch = self.convert(&self.cells).and_then(|it| self.assembler.assemble(it));
-            return batch.map_err(|bad| self.refuse(&bad));
+            return batch.or_else(|bad| self.check_later_headers().and(Err(self.refuse(&bad))));
         };
         let width = self.header.keys.len();
         let sifted = Sifted::of_cells(&self.assembler, &self.cells, width, |spans| self.convert(spans));

@@ -25,6 +25,8 @@ struct Number {
     value: f64,
     /// What it becomes if it is stored in 32 bits on its way.
     widened: Option<f64>,
+    /// What a REAL column would hold for it.
+    narrowed: Option<f32>,
     /// Doubles cannot tell large integers apart.
     integer: Option<i128>,
 }
@@ -45,7 +47,9 @@ impl Markers {
             DataType::Timestamp(..) => {
                 some(texts.map(|text| times.reading(text, &options.timestamp_format).ok()), Values::Timestamps)
             }
-            _ if data_type.is_numeric() => some(texts.map(|text| Number::parse(text, options)), Values::Numbers),
+            _ if data_type.is_numeric() => {
+                some(texts.map(|text| Number::parse(text, options, data_type)), Values::Numbers)
+            }
             _ => Values::None,
         };
         Self { texts: options.nulls.iter().cloned().collect(), values }
@@ -95,7 +99,7 @@ impl Markers {
 
 impl Number {
     /// A marker may have the table's marks, a point, or a comma that cannot be grouping.
-    fn parse(text: &[u8], options: &Options) -> Option<Self> {
+    fn parse(text: &[u8], options: &Options, data_type: &DataType) -> Option<Self> {
         let shows_comma = number::decimal_mark_shown([text].into_iter()) == Some(',');
         let spellings = [Numbers::new(options), if shows_comma { Numbers::WITH_COMMA } else { Numbers::PLAIN }];
         spellings.into_iter().find_map(|numbers| {
@@ -104,6 +108,7 @@ impl Number {
             Some(Self {
                 value,
                 widened: survives.then(|| f64::from(value as f32)),
+                narrowed: Some(value as f32).filter(|it| *data_type == DataType::Float32 && it.is_normal()),
                 integer: numbers.integer(text).ok(),
             })
         })
@@ -113,6 +118,7 @@ impl Number {
         let is_near = number::is_within_noise(value, self.value, f64::EPSILON);
         (is_near && self.integer.zip(integer()).is_none_or(|(marker, cell)| marker == cell))
             || (!is_near && self.widened == Some(value))
+            || self.narrowed == Some(value as f32)
             || (value.is_nan() && self.value.is_nan())
     }
 }

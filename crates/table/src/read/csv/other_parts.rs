@@ -24,16 +24,23 @@ const LIST_LINES_MIN: usize = 3;
 const TIME_NUMBER_MIN: f64 = 1e7;
 
 impl CsvFile {
-    /// Among the block's rows. A header fails to convert unless every column is text, so only then are all searched.
+    /// Whether a header could pass for a row. It fails to convert, unless every column is text or its name is a null marker.
+    pub(super) fn may_convert_a_header(&self) -> bool {
+        let is_marker = |key: &str| self.options.nulls.iter().any(|it| sieve::is_name(it.as_bytes(), key));
+        self.typed_positions().next().is_none()
+            || self.read_positions().iter().any(|&it| is_marker(&self.header.keys[it]))
+    }
+
+    /// Among the block's rows.
     pub(super) fn check_later_headers(&self) -> Result<(), Fault> {
-        if self.typed_positions().next().is_some() {
-            return Ok(());
-        }
         let (text, keys, read) = (&self.text.bytes, &self.header.keys, self.read_positions());
-        let is_header = |row: &&[Span]| match read[..] {
-            // One name may well be a value of another column.
-            [only] => sieve::is_name(row[only].of(text), &keys[only]) || keys.iter().all(|key| self.names(row, key)),
-            _ => self.names_most(row, &read),
+        let is_header = |row: &&[Span]| {
+            read.iter().any(|&it| !keys[it].is_empty() && sieve::is_name(row[it].of(text), &keys[it]))
+                || match read[..] {
+                    // One name may well be a value of another column.
+                    [_] => keys.iter().all(|key| self.names(row, key)),
+                    _ => self.names_most(row, &read),
+                }
         };
         let header = self.cells.chunks_exact(keys.len()).find(is_header);
         header.map_or(Ok(()), |row| Err(Fault::at(self.text.line_at(row[0].start), OTHER_HEADER)))
