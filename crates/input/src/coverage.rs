@@ -37,6 +37,9 @@ pub(crate) struct Coverage {
     /// The last that a load has paid, by which to know that load again.
     #[n(4)]
     pub replaced: Vec<Debt>,
+    /// Stretches between loaded windows in which no source had sent a receipt, less the windows that have had one since.
+    #[n(5)]
+    outages: Option<Times>,
 }
 
 impl Coverage {
@@ -94,6 +97,47 @@ impl TableData {
         hull.start..self.first_receipt().unwrap_or(hull.end)
     }
 
+    /// Whether it lies in that time, or between loads that fill an outage of the collectors.
+    fn needs_word_on_loads(&self, window: Window) -> bool {
+        self.history().contains(&window)
+            || self.coverage.iter().flat_map(|it| &it.outages).any(|it| it.contains(&window))
+    }
+
+    /// The times in a range that need such a word, and have none.
+    fn gaps_in(&self, coverage: &Coverage, range: Range<Window>) -> Times {
+        let outages = coverage.outages.iter().flat_map(|it| it.within(range.clone()));
+        let mut gaps = coverage.gaps(common(&range, &self.history()));
+        outages.for_each(|it| gaps.add(coverage.gaps(it).runs()));
+        gaps
+    }
+
+    /// Call it once these times have been loaded.
+    pub fn note_outages_beside(&mut self, new: &Times) {
+        let Some(Coverage { loaded, outages, .. }) = self.coverage.as_deref() else { return };
+        let beside = new.runs().flat_map(|it| {
+            let before = loaded.within(ALL_TIME.start..it.start).next_back().map(|earlier| earlier.end..it.start);
+            before.into_iter().chain(loaded.within(it.end..ALL_TIME.end).next().map(|later| it.end..later.start))
+        });
+        let has_receipt = |run: &Range<Window>| {
+            self.windows.range(run.clone()).flat_map(|it| it.1.vouchers.values()).any(|it| *it != Voucher::Operator)
+        };
+        let mut found = Times::from_iter(beside.filter(|it| !it.is_empty() && !has_receipt(it)));
+        found.take_out(outages.iter().flat_map(Times::runs));
+        if !found.is_empty() {
+            self.coverage_mut().outages.get_or_insert_default().add(found.runs());
+            // Earlier ones were gaps already.
+            let first_receipt = self.first_receipt().unwrap_or(ALL_TIME.end);
+            self.touch(found.within(first_receipt..ALL_TIME.end));
+        }
+    }
+
+    pub fn end_outage_for(&mut self, window: Window) {
+        if self.coverage.iter().flat_map(|it| &it.outages).any(|it| it.contains(&window)) {
+            let time = time_of(window, self.table.window_s);
+            self.coverage_mut().outages.iter_mut().for_each(|it| it.take_out([time.clone()]));
+        }
+    }
+
     pub fn is_loaded(&self, window: Window) -> bool {
         self.coverage.as_ref().map_or_else(|| self.seems_loaded(window), |it| it.vouches_for(window))
     }
@@ -135,7 +179,7 @@ impl TableData {
 
     pub fn lacks_load(&self, window: Window) -> bool {
         let is_left_to_loads = || match self.coverage {
-            Some(_) => !self.is_owed_receipts() || self.history().contains(&window),
+            Some(_) => !self.is_owed_receipts() || self.needs_word_on_loads(window),
             None => self.seems_left_to_loads(window),
         };
         self.has_had_loads() && is_left_to_loads() && !self.has_word_on_loads(window)
@@ -178,7 +222,7 @@ impl TableData {
         let range = only.map_or(ALL_TIME.start..before, |it| time_of(it, window_s));
         let mut gaps = Times::default();
         if self.only_loads_come_from(source) {
-            gaps = coverage.gaps(if only.is_some() { range.clone() } else { common(&range, &self.history()) });
+            gaps = if only.is_some() { coverage.gaps(range.clone()) } else { self.gaps_in(coverage, range.clone()) };
             coverage.debts.iter().for_each(|it| gaps.take_out(it.owed.runs()));
         }
         // The same word excuses a collector, and must not mean two things.
@@ -246,7 +290,7 @@ impl TableData {
         let start =
             self.windows.keys().next().map_or(ALL_TIME.end, |&it| self.after_expired(it).unwrap_or(range.start));
         let range = range.start.max(start)..range.end;
-        let mut times = coverage.gaps(common(&range, &self.history()));
+        let mut times = self.gaps_in(coverage, range.clone());
         coverage.debts.iter().for_each(|it| times.add(it.owed.within(range.clone())));
         times
     }
@@ -261,7 +305,7 @@ impl TableData {
 impl Input {
     /// Whether a window is a gap between loads, in a table that has a spool or has had a receipt.
     pub fn lacks_load_beside_collectors(&self, table: &str, window: Window) -> bool {
-        let is_gap = |data: &TableData| data.history().contains(&window) && data.lacks_load(window);
+        let is_gap = |data: &TableData| data.needs_word_on_loads(window) && data.lacks_load(window);
         let is_own = |data: &TableData| data.first_window_from(window) == window && !data.is_in_debt(window);
         self.data(table).is_some_and(|it| it.expects_receipts() && is_gap(it) && is_own(it) && !it.is_expired(window))
     }

@@ -10,7 +10,7 @@ use crate::first_reading::folders_of;
 use crate::shelf::hint_of_bytes;
 use crate::source::Standing;
 use crate::table::TableData;
-use crate::times::time_of;
+use crate::times::{Times, time_of};
 use crate::{Delivered, Delivery, Label, Position, Refusal, Route, Rule, Rules, Source, check_name};
 
 /// Counting a window once for each file that has rows of it. One entry of the log lists them all.
@@ -46,7 +46,11 @@ impl TableData {
         let source = deliveries.iter().map(|it| it.source.clone()).all_equal_value().ok();
         let with_rows = deliveries.iter().flat_map(|it| &it.parts).filter(|(_, file)| file.rows > 0);
         let window_s = self.table.window_s;
-        self.coverage_mut().loaded.add(with_rows.map(|&(window, _)| time_of(window, window_s)));
+        let times = Times::from_iter(with_rows.map(|&(window, _)| time_of(window, window_s)));
+        self.coverage_mut().loaded.add(times.runs());
+        if rules.has(Rule::PinnedDoubts) {
+            self.note_outages_beside(&times);
+        }
         let notes_payers = !replaced.is_empty() && rules.has(Rule::PinnedDoubts);
         let files = BTreeSet::from_iter(deliveries.iter().filter(|_| notes_payers).map(|it| it.sha256));
         let is_new = !self.list_loaded(deliveries, rules, now)?.is_empty();

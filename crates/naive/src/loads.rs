@@ -64,6 +64,8 @@ struct Twin {
     /// The windows for which each has paid.
     paid: BTreeSet<(File, Window)>,
     receipts: BTreeSet<Window>,
+    /// They lay between loads with no receipt among them, and have had none since.
+    outages: BTreeSet<Window>,
     is_collector_excused: bool,
 }
 
@@ -90,7 +92,7 @@ impl Twin {
             |&it: &Window| self.has_rows(it) || self.stated.contains(&it) || self.debts.keys().any(|key| key.1 == it);
         let has_ended =
             self.receipts.first().map_or(!(window..WINDOWS.end).any(|it| is_known(&it)), |&it| it <= window);
-        (0..=window).any(|it| is_known(&it)) && !has_ended
+        (0..=window).any(|it| is_known(&it)) && !has_ended || self.outages.contains(&window)
     }
 
     fn is_whole(&self, window: Window) -> bool {
@@ -132,7 +134,7 @@ impl Twin {
                     *is_given_up |= owed == file && only.is_none_or(|it| it == window);
                 }
             }
-            Step::Receipt(window) => _ = self.receipts.insert(window),
+            Step::Receipt(window) => _ = (self.receipts.insert(window), self.outages.remove(&window)),
             Step::ExcuseCollector => self.is_collector_excused |= !self.receipts.is_empty(),
             _ => {}
         }
@@ -152,6 +154,12 @@ impl Twin {
         }
         let was_withdrawn = !self.ever_loaded.insert(file);
         self.listed.entry(file).or_insert(was_withdrawn);
+        let loaded = Vec::from_iter(WINDOWS.filter(|&it| self.has_rows(it)));
+        for pair in loaded.windows(2).filter(|it| file.has(it[0]) || file.has(it[1])) {
+            if !(pair[0] + 1..pair[1]).any(|it| self.receipts.contains(&it)) {
+                self.outages.extend(pair[0] + 1..pair[1]);
+            }
+        }
     }
 
     fn owe(&mut self, file: File) {

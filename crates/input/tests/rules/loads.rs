@@ -459,10 +459,43 @@ fn a_query_reads_a_window_of_a_gap_that_was_given_up() {
 }
 
 #[test]
-fn known_issue_excusing_a_collectors_outage_makes_a_gap_between_its_loads_whole() {
-    let around = [0, 4].map(|it| receipt_via(BOX, "@c", nth(it), &[]));
-    let state = after(around.into_iter().chain([load(vec![loaded(1, &[1]), loaded(2, &[3])]), give_up_all("@c")]));
+fn excusing_a_collectors_outage_leaves_a_gap_between_its_loads() {
+    let around = [0, 5].map(|it| receipt_via(BOX, "@c", nth(it), &[]));
+    let loads = [load(vec![loaded(1, &[1])]), load(vec![loaded(2, &[4])]), give_up_all("@c")];
+    let mut state = after(around.into_iter().chain(loads));
+    let is_whole = |state: &State| [2, 3].map(|it| whole(state).contains(&it));
+    assert_eq!((is_whole(&state), state.gaps_of_loads(TABLE)), ([false; 2], vec![nth(2)..nth(4)]));
+    apply(&mut state, [receipt_via(BOX, "@c", nth(2), &[])]);
+    assert_eq!(is_whole(&state), [true, false]);
+    apply(&mut state, [give_up_all("@load")]);
+    assert_eq!(is_whole(&state), [true; 2]);
+}
+
+#[test]
+fn corrections_on_both_sides_of_a_receipt_leave_no_gap() {
+    let receipts = [0, 2].map(|it| receipt_via(BOX, "@c", nth(it), &[]));
+    let state = after(receipts.into_iter().chain([give_up_all("@c"), load(vec![loaded(1, &[1]), loaded(2, &[4])])]));
+    assert!(whole(&state).contains(&3) && state.gaps_of_loads(TABLE).is_empty());
+}
+
+#[test]
+fn known_issue_loads_that_fill_one_collectors_outage_have_no_gap_while_another_delivers() {
+    let receipts = [("@c", 0), ("@other", 2)].map(|(source, it)| receipt_via(BOX, source, nth(it), &[]));
+    let state = after(receipts.into_iter().chain([load(vec![loaded(1, &[1]), loaded(2, &[3])]), give_up_all("@c")]));
     assert!(whole(&state).contains(&2));
+}
+
+#[test]
+fn known_issue_a_replacement_from_before_version_4_goes_on_paying_once_it_is_withdrawn() {
+    let mut state = after([]);
+    state.input.set_rules(Rules::V3);
+    apply(
+        &mut state,
+        [load(vec![loaded(1, &[1, 2])]), withdraw_loaded(1, 1), replacing("1.csv", vec![loaded(2, &[1])])],
+    );
+    state.input.set_rules(Rules::V4);
+    apply(&mut state, [withdraw_loaded(2, 1)]);
+    assert_eq!(in_debt(&state), [1]);
 }
 
 #[test]

@@ -174,6 +174,16 @@ fn a_range_from_before_the_first_receipt_is_provisional_until_its_source_is_excu
 }
 
 #[test]
+fn known_issue_a_range_without_a_start_is_final_before_a_backlog_has_come() {
+    let site = Site::with_timed_table("");
+    site.push("10:30", &[("10:31:00", 2)], "--receipt receipt");
+    let sum = "SELECT sum(v) AS v FROM r WHERE ts < '2027-01-05 10:45'";
+    assert_eq!(expect(site.start_sql("", sum), 0).stderr, b"");
+    site.push("10:15", &[("10:16:00", 1)], "--receipt receipt");
+    assert_eq!(site.sql("", sum), "v\n3\n");
+}
+
+#[test]
 fn late_rows_of_one_table_bring_in_no_other_rows_from_outside_the_range() {
     let site = Site::with_timed_table("");
     site.push("10:00", &[("10:00:00", 1)], "");
