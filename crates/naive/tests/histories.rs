@@ -106,3 +106,14 @@ fn a_folder_that_goes_and_comes_back_is_neither_new_nor_an_archive() {
 fn a_withdrawal_of_a_written_off_file_is_recalled_and_an_expired_twin_keeps_its_reading() {
     assert_eq!(failures([75_007_649, 92_005_179, 77_005_711]), [None; 3]);
 }
+
+/// In none of them does a result have other rows than its window. In this order:
+/// - A pushed file is replaced by its spooled copy on a segment that the job left out. The model calls that a withdrawal.
+/// - After two recoveries, the model calls a job outdated that left out one of two equal files.
+/// - After a recovery, the log calls a result void whose flawed file was dismissed and has come again.
+/// - A second withdrawal finds only a written-off twin and changes nothing, so it does not refuse a push that it overtook.
+#[test]
+fn known_issue_the_model_judges_four_histories_otherwise() {
+    let kinds = [Kind::Withdrawn, Kind::Current, Kind::Withdrawn, Kind::Answer];
+    assert_eq!(failures([77_016_131, 78_016_821, 92_004_933, 110_009_772]), kinds.map(Some));
+}
