@@ -34,11 +34,16 @@ impl CsvFile {
     /// Among the block's rows.
     pub(super) fn check_later_headers(&self) -> Result<(), Fault> {
         let (text, keys, read) = (&self.text.bytes, &self.header.keys, self.read_positions());
+        // A single letter may be a value, as a phase is, and a number's name may be its unit.
+        let is_number = |position| self.typed_positions().any(|it| it.0 == position && it.1.is_numeric());
+        let telling = read.iter().copied().filter(|&it| keys[it].len() > 1 && !is_number(it)).collect_vec();
         let is_header = |row: &&[Span]| {
-            read.iter().any(|&it| !keys[it].is_empty() && sieve::is_name(row[it].of(text), &keys[it]))
+            telling.iter().any(|&it| sieve::is_name(row[it].of(text), &keys[it]))
                 || match read[..] {
                     // One name may well be a value of another column.
-                    [_] => keys.iter().all(|key| self.names(row, key)),
+                    [only] => {
+                        sieve::is_name(row[only].of(text), &keys[only]) || keys.iter().all(|key| self.names(row, key))
+                    }
                     _ => self.names_most(row, &read),
                 }
         };
