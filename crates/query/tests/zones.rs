@@ -232,6 +232,12 @@ fn a_time_that_is_made_of_dates_is_read_in_an_instants_zone() {
     assert_eq!(Vec::from_iter(wrong.map(|it| format!("{it:?}"))), [""; 0]);
 }
 
+#[test]
+fn known_issue_inside_a_row_a_time_that_is_made_of_dates_is_in_utc() {
+    let expr = spelt("($M + INTERVAL '1 day', 1) = ($D + INTERVAL '1 day', 1)");
+    assert_eq!(outcome("(v TIMESTAMP)", &["2026-07-01 00:30"], &expr).unwrap(), ["False"]);
+}
+
 /// `$I` is an instant in Paris, `$M` the midnight before it, and `$D` its date.
 fn spelt(expr: &str) -> String {
     let with_instant = expr.replace("$M", "date_trunc('day', $I)").replace("$I", "(v AT TIME ZONE 'Europe/Paris')");
