@@ -5,8 +5,9 @@
 **How it showed.** In a table with `survive = 'segment'`, a file was acknowledged with no shard on another segment, until the next survey:
 
 - if the far keepers lost their packs between the put and the listing;
-- if it came again, and its earlier copy had lost them;
-- if it was staged for a load, and lost them while it waited.
+- if it was staged for a load, and lost them while it waited. On real processes, that file could not be read once its segment had died.
+
+By the code, an earlier copy that had lost them could also stand for a file that came again. That was not shown.
 
 **Cause.** Three loops gathered keepers' words, each with a rule of its own. Only that for reused files knew of far shards. The repair of a slow file did not either, so it could place an object anew with none.
 
