@@ -76,10 +76,15 @@ async fn a_segment_that_is_late_with_its_last_files_is_neither_polled_nor_pinged
 #[tokio::test(start_paused = true)]
 async fn a_delegate_that_a_put_has_done_without_still_overhears_the_file() {
     let mut open = Open::closed(&[18]).await;
+    let heard = Arc::new(AtomicBool::new(false));
     open.cluster.network.intercept(NodeId(23), |service, handler| {
+        let heard = heard.clone();
         Arc::new(move |from, request| {
-            let (handler, delay) = (handler.clone(), Duration::from_secs((service.0 == 32).into()));
-            Box::pin(sleep(delay).then(move |()| handler(from, request)))
+            let (handler, heard, is_file) = (handler.clone(), heard.clone(), service.0 == 32);
+            Box::pin(sleep(Duration::from_secs(is_file.into())).then(move |()| {
+                heard.fetch_or(is_file, Relaxed);
+                handler(from, request)
+            }))
         })
     });
     let rows = Vec::from_iter((0..ROWS_PER_FILE as u32).map(|it| (it % 300, it.into())));
@@ -90,6 +95,7 @@ async fn a_delegate_that_a_put_has_done_without_still_overhears_the_file() {
     open.cluster.objects.push(object);
     open.cluster.rows.extend(rows);
     sleep(Duration::from_secs(4)).await;
+    assert!(heard.load(Relaxed));
     let stats = open.job().await;
     assert_eq!(["shuffle_sent", "pulled_in_cell"].map(|name| counted(&stats, name)), [0; 2], "{stats:#?}");
 }
