@@ -161,6 +161,12 @@ impl Context {
         self.silence.lock().length(Instant::now())
     }
 
+    /// Another box, and within the last two heartbeats.
+    pub(crate) fn hears_a_leader(&self) -> bool {
+        let leader = self.leader.borrow().filter(|&it| it != self.link.id());
+        leader.is_some() && self.awaited() == leader && self.silence() < 2 * self.pace.heartbeat
+    }
+
     /// How long a silence may be if other boxes stall as this one does. Zero for a box that keeps running.
     pub(crate) fn excusable_silence(&self) -> Duration {
         (self.link.usual_stall() * STALLS_PER_SILENCE).min(EXCUSABLE_SILENCE_MAX)

@@ -66,6 +66,8 @@ async fn keep_log(parts: &Parts, open_log: &mut Option<Log>) -> io::Result<()> {
     let stop = context.stop.child_token();
     let _stop_machine = stop.clone().drop_guard();
     let machine = Machine::load(context.application.clone(), context.disk.clone(), context.cpu.clone(), stop).await?;
+    let own = Arc::downgrade(context);
+    let machine = machine.following_while(move || own.upgrade().is_some_and(|it| it.hears_a_leader()));
     witness::check_identity(machine.replica.borrow().lineage.opening.identity, context.config.identity)?;
     let (log, file) = Log::load(&*context.disk, machine.applied()).await?;
     let log = &*open_log.insert(log.owned_by(context.link.id(), context.pace.batch_bytes, context.ahead.clone()));

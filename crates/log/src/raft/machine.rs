@@ -11,20 +11,23 @@ use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use openraft::type_config::alias::StoredMembershipOf;
 use openraft::{EntryPayload, OptionalSend, StoredMembership};
 use tokio::sync::{Mutex, watch};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use xorcast_model::Cpu;
 use xorcast_store::Disk;
 
+use super::leisure::Leisure;
 use super::record::Content;
-use super::{Entry, LogId, Replica, Snapshot, SnapshotMeta, Types, record};
+use super::{Entry, Kind, LogId, Replica, Snapshot, SnapshotMeta, Types, record};
 use crate::{Application, StateMachine};
 
 pub const FILE: &str = "catalog/snapshot";
 const RETRY: Duration = Duration::from_millis(500);
 const RETRY_MAX: Duration = Duration::from_secs(8);
-/// Other tasks get a turn after this many entries, or this many bytes of them.
+/// Other tasks get a turn after this many entries, this many bytes of them, or this long.
 const ENTRIES_PER_TURN: usize = 32;
 const BYTES_PER_TURN: u64 = 64 << 10;
+const TIME_PER_TURN: Duration = Duration::from_millis(10);
 
 /// What the snapshot file covers, and its content for as long as it is being sent to anyone.
 struct Saved {
@@ -55,6 +58,8 @@ pub struct Machine {
     /// Which instance of Raft this handle belongs to, and which is the latest.
     instance: u64,
     latest_instance: Arc<AtomicU64>,
+    hears_a_leader: Arc<dyn Fn() -> bool + Send + Sync>,
+    leisure: Leisure,
 }
 
 /// `None` if there is none, or it is damaged.
@@ -89,7 +94,14 @@ impl Machine {
             later_bytes: Arc::default(),
             instance: 0,
             latest_instance: Arc::default(),
+            hears_a_leader: Arc::new(|| false),
+            leisure: Leisure::default(),
         })
+    }
+
+    /// It then applies at [leisure](super::leisure).
+    pub fn following_while(self, hears_a_leader: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self { hears_a_leader: Arc::new(hears_a_leader), ..self }
     }
 
     /// Raft's worker outlives its shutdown, and may be in the middle of a conversion. It applies nothing from now on.
@@ -199,19 +211,29 @@ impl RaftStateMachine<Types> for Machine {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + OptionalSend,
     {
-        let (mut applied, mut turn_began_at) = (0, self.bytes_after_snapshot());
+        let (mut applied, mut bytes_before, mut turn_began) = (0, self.bytes_after_snapshot(), Instant::now());
         while let Some((entry, responder)) = entries.try_next().await? {
             // The stream never waits, and after a restart it has the whole log.
-            if applied == ENTRIES_PER_TURN || self.bytes_after_snapshot().abs_diff(turn_began_at) > BYTES_PER_TURN {
+            if applied == ENTRIES_PER_TURN
+                || self.bytes_after_snapshot().abs_diff(bytes_before) > BYTES_PER_TURN
+                || turn_began.elapsed() > TIME_PER_TURN
+            {
                 tokio::task::yield_now().await;
-                (applied, turn_began_at) = (0, self.bytes_after_snapshot());
+                (applied, bytes_before, turn_began) = (0, self.bytes_after_snapshot(), Instant::now());
             }
             applied += 1;
             let (converted, mut verdict) = (self.convert_at(&entry).await, Ok(Bytes::new()));
+            let is_batch = matches!(&entry.payload, EntryPayload::Normal(it) if it.kind == Kind::Gathered);
+            let began = Instant::now();
             self.replica.send_modify(|replica| verdict = self.apply_entry(replica, entry, converted));
             let verdict = verdict?;
             if let Some(responder) = responder {
                 responder.send(verdict);
+            } else if is_batch && (self.hears_a_leader)() {
+                let rest = self.leisure.rest_after(began, Instant::now());
+                if !rest.is_zero() {
+                    tokio::time::sleep(rest).await;
+                }
             }
         }
         Ok(())

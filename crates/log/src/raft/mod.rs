@@ -6,6 +6,7 @@ pub mod diary;
 pub mod election;
 pub mod foreign;
 pub mod fuzz;
+mod leisure;
 pub mod log;
 pub mod machine;
 mod notices;
