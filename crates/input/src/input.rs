@@ -92,16 +92,19 @@ impl Input {
         let settled = open.into_iter().map(|name| (self.tables[&name].settle(now), name));
         let touched =
             settled.filter(|(windows, _)| !windows.is_empty()).map(|(windows, name)| (name, windows)).collect();
-        self.limit_loose_blocks();
+        self.limit_loose_blocks(LOOSE_BYTES_MAX);
         touched
     }
 
-    /// The table that has most gives way.
-    fn limit_loose_blocks(&mut self) {
-        let sizes = || self.tables.iter().map(|(name, data)| (data.shelf.loose_bytes(), name));
-        let excess = sizes().map(|it| it.0).sum::<usize>().saturating_sub(LOOSE_BYTES_MAX);
-        if let Some((bytes, name)) = sizes().max().filter(|_| excess > 0).map(|(bytes, name)| (bytes, name.clone())) {
-            self.tables[&name].shelf.tighten_to(bytes.saturating_sub(excess));
+    /// The table that has been idle for longest gives way.
+    pub(crate) fn limit_loose_blocks(&mut self, bytes_max: usize) {
+        loop {
+            let shelves =
+                || self.tables.iter().map(|(name, data)| (name, &data.shelf)).filter(|it| it.1.loose_bytes() > 0);
+            let excess = shelves().map(|it| it.1.loose_bytes()).sum::<usize>().saturating_sub(bytes_max);
+            let Some((name, idlest)) = shelves().min_by_key(|it| it.1.used_at()).filter(|_| excess > 0) else { return };
+            let (name, bytes) = (name.clone(), idlest.loose_bytes().saturating_sub(excess));
+            self.tables[&name].shelf.tighten_to(bytes);
         }
     }
 

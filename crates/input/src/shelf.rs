@@ -278,6 +278,7 @@ impl Shelf {
     /// Ends a command.
     pub fn settle(&mut self, now: Position) {
         self.pack();
+        self.loose.used_at = now;
         std::mem::take(&mut self.changed).iter().for_each(|id| self.blocks[id].changed_at = now);
     }
 }

@@ -3,8 +3,8 @@
 use imbl::OrdMap;
 
 use super::{BlockFiles, BlockId, Shelf};
-use crate::Source;
 use crate::file::FileFacts;
+use crate::{Position, Source};
 
 /// For all tables together. It holds a window of 2,000 sources that each send a file a minute.
 pub(crate) const LOOSE_BYTES_MAX: usize = 48 << 20;
@@ -19,6 +19,7 @@ pub(super) struct Loose {
     /// Each with its bytes.
     by_holder: OrdMap<Source, (BlockId, usize)>,
     bytes: usize,
+    pub used_at: Position,
 }
 
 impl PartialEq for Loose {
@@ -35,6 +36,10 @@ fn bytes_of(file: &FileFacts) -> usize {
 impl Shelf {
     pub fn loose_bytes(&self) -> usize {
         self.loose.bytes
+    }
+
+    pub fn used_at(&self) -> Position {
+        self.loose.used_at
     }
 
     /// Gives a block its changed files.

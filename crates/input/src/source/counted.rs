@@ -93,3 +93,19 @@ fn a_close_of_twice_the_sources_costs_about_twice_as_much() {
     let [few, many] = [1_000, 2_000].map(steps_of_a_close);
     assert!(10 * many <= 23 * few, "{few} steps, and then {many}");
 }
+
+#[test]
+fn an_idle_table_packs_its_blocks_before_a_busy_one_that_has_more() {
+    let (mut input, mut positions, traits) = (Input::default(), 1.., Traits { window_s: 900, ..Traits::default() });
+    let mut apply = |command| _ = input.apply(command, positions.next().unwrap()).unwrap();
+    for (table, sources) in [("idle", 2), ("busy", 5)] {
+        apply(Command::CreateTable { name: table.into(), definition: table.into(), traits, by: Stamp::default() });
+        (0..sources).for_each(|it| apply(Command::Intake { table: table.into(), intake: listing(NodeId(it), 0) }));
+    }
+    let sizes = |input: &Input| ["idle", "busy"].map(|it| input.data(it).unwrap().shelf.loose_bytes());
+    let (before, [_, busy]) = (input.clone(), sizes(&input));
+    input.limit_loose_blocks(busy);
+    assert_eq!(sizes(&input), [0, busy]);
+    input.limit_loose_blocks(0);
+    assert!(sizes(&input) == [0, 0] && input == before);
+}
