@@ -13,6 +13,7 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 |---|---|
 | [Where the time goes](where-the-time-goes.md) | On 2,000 boxes the machines mostly wait: for the log, and for starved segments |
 | [A late segment does less](late-segments.md) | Missed files and polls doubled a starved segment's air. To reduce its keys elsewhere lost, and its own files now set the time |
+| [The way to the pin](way-to-the-pin.md) | The newest files stay unpacked, and a gatherer is left only for silence. A usual listing still took 1.3 s on 2,000 boxes |
 | [The instruments](instruments.md) | Starved segments on one machine, a table for each window, and a sampler that lost its core |
 | [An ordinary box's work at the close](work-at-the-close.md) | A flat profile: cache misses were cut, and allocators and priorities gained nothing |
 | [Dozing through multicast](dozing.md) | The link spent its time waking, so frames that may wait lie in the socket. What is left is calls |
