@@ -15,3 +15,8 @@ fn assert_works_ahead(options: &str) {
 fn under_a_leader_that_did_not_lead_the_window_before() {
     assert_works_ahead("--files 2 --file-gap 20 --windows 2 --strike-leader --leave-out 1 --storm-before 41");
 }
+
+#[test]
+fn in_a_window_that_has_no_rounds() {
+    assert_works_ahead("--files 1 --file-gap 20 --windows 2");
+}
