@@ -7,4 +7,6 @@ One machine holds 12 segments, and the simulator charges a flat time for each po
 1. Before any work on speed: how long does a window take with the fixes of 0.9.0, and what do the leader and an ordinary box compute after the close, by their stacks?
 2. After it: do rows of ordinary windows, starved ones and those with the leader struck come within twice the limit?
 
-Both take 40 machines of 8 cores. Fewer cores would measure only their lack.
+3. What do field links, a storm and the brief's grid of 400 boxes take then?
+
+Each takes 40 machines of 8 cores, and the brief's grid 16. Fewer cores would measure only their lack.
