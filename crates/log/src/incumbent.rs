@@ -29,8 +29,8 @@ const SOUND_TIMINGS_MIN: u32 = 4;
 struct Memory {
     /// The least round trip to its neighbours.
     near: Duration,
-    /// When it last offered the lead for being slow, and what a sound reach took then.
-    offered: Option<(Instant, Duration)>,
+    /// When it last seemed slow to itself, and what a sound reach took then.
+    lagged: Option<(Instant, Duration)>,
 }
 
 enum Outcome {
@@ -40,11 +40,11 @@ enum Outcome {
 
 /// Returns when this box leads and must step down.
 pub async fn run(context: &Context, voter: &Voter) {
-    let (mut vote, mut memory) = (None, Memory { near: Duration::MAX, offered: None });
+    let (mut vote, mut memory) = (None, Memory { near: Duration::MAX, lagged: None });
     loop {
         let term = async {
             let Some(vote) = vote else {
-                report_recovery(context, voter, memory.offered.take()).await;
+                report_recovery(context, voter, memory.lagged.take()).await;
                 memory.near = memory.near.min(crowding::round_trip(context).await);
                 std::future::pending().await
             };
@@ -65,24 +65,27 @@ async fn watch(context: &Context, voter: &Voter, vote: Vote, memory: &mut Memory
     voter.has_predecessor_recovered.store(false, Ordering::Relaxed);
     let accepted_at = voter.accepted_offer_at.lock().take();
     let has_relieved = accepted_at.is_some_and(|at| at.elapsed() < context.pace.stretch(TAKE_OVER_MAX));
+    let predecessor = voter.machine.applied().map(|it| it.leader_id.node_id).filter(|&it| it != context.link.id());
     let mut tenure = Tenure::new(context.pace, has_relieved, Instant::now());
     let (mut errand, mut near) = (None::<BoxFuture<_>>, pin!(crowding::round_trip(context).fuse()));
     loop {
         let voters = Vec::from_iter(voter.raft.voter_ids());
         voter.peers.pulse.set_voters(voters.clone());
         let is_alone = voters == [context.link.id()];
-        match tenure.next(&signs(context, voter, is_alone), Instant::now()).filter(|_| !is_alone) {
+        match tenure.next(&signs(context, voter, predecessor, is_alone), Instant::now()).filter(|_| !is_alone) {
             Some(Step::TimeReach { limit }) => {
+                memory.lagged = Some((Instant::now(), tenure.sound_reach()));
                 let calm = Some(memory.near).filter(|&it| it < Duration::MAX).unwrap_or_default();
                 errand = Some(time_reach(context, voters, limit, tenure.sound_reach(), calm).boxed())
             }
             Some(Step::Offer { fault, round }) => {
                 tracing::info!(round, "{fault}, so it offers the lead");
-                memory.offered = (fault != Fault::Disk).then(|| (Instant::now(), tenure.sound_reach()));
+                memory.lagged = (fault != Fault::Disk).then(|| (Instant::now(), tenure.sound_reach()));
                 errand = Some(offer(context, voter, vote, fault, round).boxed())
             }
             Some(Step::HandOver(successor)) => {
                 tracing::info!(%successor, "this box hands over the lead, as most boxes have another engine");
+                memory.lagged = None;
                 voter.hand_over(successor).await;
             }
             Some(Step::Resign) => {
@@ -110,7 +113,7 @@ async fn watch(context: &Context, voter: &Voter, vote: Vote, memory: &mut Memory
     }
 }
 
-fn signs(context: &Context, voter: &Voter, is_alone: bool) -> Signs {
+fn signs(context: &Context, voter: &Voter, predecessor: Option<NodeId>, is_alone: bool) -> Signs {
     let (link, pulse) = (&context.link, &voter.peers.pulse);
     let up = voter.raft.voter_ids().filter(|&node| link.is_up(node)).count();
     let (answer_age, last, synced) = voter.metrics(|it| {
@@ -129,6 +132,7 @@ fn signs(context: &Context, voter: &Voter, is_alone: bool) -> Signs {
         write_has_failed: voter.log.is_failing(),
         is_frozen: pulse.is_frozen(),
         is_starved: link.is_starved(),
+        is_predecessor_up: predecessor.is_some_and(|it| link.is_up(it)),
         has_predecessor_recovered: voter.has_predecessor_recovered.load(Ordering::Relaxed),
         hand_over_age: pulse.hand_over_age(),
         wish: *voter.wish.lock(),
@@ -153,8 +157,8 @@ async fn time_reach(
 }
 
 /// If a leader's trouble ends with its term, the lead itself was the cause. Its successor should know that.
-async fn report_recovery(context: &Context, voter: &Voter, offered: Option<(Instant, Duration)>) {
-    let Some((_, sound)) = offered.filter(|(at, _)| at.elapsed() < context.pace.stretch(TAKE_OVER_MAX)) else { return };
+async fn report_recovery(context: &Context, voter: &Voter, lagged: Option<(Instant, Duration)>) {
+    let Some((_, sound)) = lagged.filter(|(at, _)| at.elapsed() < context.pace.stretch(TAKE_OVER_MAX)) else { return };
     let (ends_at, mut in_a_row) = (Instant::now() + context.pace.stretch(RECOVERY_MAX), 0);
     while in_a_row < SOUND_TIMINGS_MIN {
         if Instant::now() >= ends_at {

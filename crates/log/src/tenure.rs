@@ -74,7 +74,9 @@ pub struct Signs {
     pub is_frozen: bool,
     /// That thread has had long stalls lately, so its timings say nothing of the network.
     pub is_starved: bool,
-    /// The last leader has been sound since it handed over.
+    /// The last leader still runs, so it may say whether its trouble has ended with its term.
+    pub is_predecessor_up: bool,
+    /// It has been sound since then.
     pub has_predecessor_recovered: bool,
     pub hand_over_age: Option<Duration>,
     pub wish: Option<Wish>,
@@ -239,14 +241,16 @@ impl Tenure {
         let fault = if signs.is_frozen { Fault::Frozen } else { Fault::Reach(self.failed_timing.filter(|_| is_far)?) };
         let probation = match fault {
             _ if signs.has_predecessor_recovered => LONG_PROBATION,
-            Fault::Frozen => PROBATION,
+            Fault::Frozen if self.has_relieved => PROBATION,
             _ => Duration::ZERO,
         };
-        if self.has_relieved && now < self.began + probation {
+        if now < self.began + probation {
             self.perseveres_until = Some(now + PERSEVERANCE);
         }
         let is_stuck = fault != Fault::Frozen && standstill > self.pace.stretch(PERSEVERING_STANDSTILL_MAX);
-        let awaits_word = self.has_relieved && now < self.began + self.pace.stretch(RECOVERY_MAX);
+        // A queue can silence a leader so fast that the voters elect another before it has made an offer.
+        let may_get_word = self.has_relieved || signs.is_predecessor_up && fault != Fault::Frozen;
+        let awaits_word = may_get_word && now < self.began + self.pace.stretch(RECOVERY_MAX);
         if is_stuck || !awaits_word && self.perseveres_until.is_none_or(|at| now >= at) {
             return Some(fault);
         }
