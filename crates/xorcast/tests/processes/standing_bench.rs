@@ -189,7 +189,8 @@ fn two_machines_tell_where_the_time_went_in_a_calm_window_and_a_starved_one() {
         let phase = |name| breakdown["phases"].as_array().unwrap().iter().find(|it| it["name"] == name).unwrap();
         let steps = ["job pinned", "order has come", "order is reduced", "job committed"].map(phase);
         assert!(steps.is_sorted_by_key(|it| it["half_s"].as_f64()), "{breakdown}");
-        assert_eq!([&phase("files acknowledged")["count"], &steps[2]["count"]], [2, 2]);
+        // A segment whose first files came after the count has no keys to reduce, but it still cuts its layer.
+        assert_eq!(["files acknowledged", "order is cut"].map(|it| &phase(it)["count"]), [2, 2], "{breakdown}");
         for (number, segment) in breakdown["segments"].as_array().unwrap().iter().enumerate() {
             assert_eq!(segment["machine"], number);
             let used = [&segment["threads"]["link"]["computing"], &segment["airtime"]["ingest"]];
