@@ -122,7 +122,9 @@ impl View {
             // During a cut, a result without readings of the key must not outrun the judge that has them.
             let is_cut_off = !self.place.away.is_empty() && matches!(topic.subject, Subject::Key(_));
             let told = firing.iter().map(|it| &it.version).filter(|&it| it <= version);
-            let version = if is_cut_off { told.chain(grounded).fold(since, Ord::max) } else { version };
+            let held_back = told.chain(grounded).fold(since, Ord::max);
+            // A merge can leave a warning that began before an all-clear. At that version it would pass for ended.
+            let version = if is_cut_off && Some(*held_back) > cleared { held_back } else { version };
             let notice = |since| Notice {
                 topic: topic.clone(),
                 is_firing: true,

@@ -226,6 +226,21 @@ fn an_island_clears_a_key_that_the_grid_goes_on_firing_by_its_history_even_if_th
 }
 
 #[test]
+fn a_warning_that_has_outlived_an_islands_all_clear_is_told_once_to_an_empty_receiver_during_a_cut() {
+    for is_broker in [false, true] {
+        let (mut receiver, away) = (Receiver { is_broker, ..Receiver::default() }, SegmentId(2));
+        let (mut grid, mut of_grid) = (judge_at(without(away), 1, [Load::Over; 3]), Sender::default());
+        let mut island = Judge::new(&grid.0.board, 1, island_of(away));
+        island.look(3, Some(finding(3, 0, [Load::Fine, Load::Short, Load::Absent])));
+        grid.look(4, Some(from_history(4)));
+        assert!(grid.0.board.merge(island.0.board));
+        grid.0.place = without(SegmentId(3));
+        let written = [(); 3].map(|()| receiver.visit(&grid, &mut of_grid));
+        assert_eq!((written, receiver.firing(&topic(KEYS[0]))), ([3, 0, 0], 1));
+    }
+}
+
+#[test]
 fn a_cut_keeps_no_reason_from_the_receiver() {
     let (mut grid, mut receiver) = (judge_at(Place::default(), 1, [Load::Over; 3]), Receiver::default());
     grid.look(2, Some(from_history(2)));
