@@ -242,17 +242,17 @@ impl Board {
         *level = Level { warning: None, cleared: own.max(Some(version)) };
     }
 
-    /// For the log. If it is too long it sheds the figures, then what results have cleared, what operators have, and
-    /// what would excuse a key during a cut.
+    /// For the log. If it is too long it sheds the figures, then what would excuse a key during a cut, what results
+    /// have cleared, and what operators have.
     pub fn seal(&mut self) -> Vec<u8> {
         let sheddings: [fn(&mut Self); 4] = [
             |board| {
                 let keys = board.levels.iter_mut().filter(|it| matches!(it.0.subject, Subject::Key(_)));
                 keys.flat_map(|it| &mut it.1.warning).for_each(|it| it.figures.clear());
             },
+            |board| board.levels.values_mut().flat_map(|it| &mut it.warning).for_each(|it| it.unread.clear()),
             |board| board.levels.retain(|_, it| it.warning.is_some() || it.cleared.is_some_and(Version::is_operators)),
             |board| board.levels.retain(|_, level| level.warning.is_some()),
-            |board| board.levels.values_mut().flat_map(|it| &mut it.warning).for_each(|it| it.unread.clear()),
         ];
         let mut sealed = cbor::encode_compressed(self);
         for shed in sheddings {

@@ -1,6 +1,7 @@
 //! What one judge makes of its results.
 
-use xorcast_warn::{Board, Finding, Judgement, Place, Sender, Sentry, Sight, Terms, Version};
+use xorcast_model::{Digest, SegmentId};
+use xorcast_warn::{Board, Finding, Judgement, Level, Place, Sender, Sentry, Sight, Terms, Version};
 
 use crate::harness::*;
 
@@ -77,7 +78,7 @@ fn unknown_keys_stand_while_the_next_result_is_judged_and_if_that_has_no_rows() 
 
 #[test]
 fn a_board_always_fits_the_log_and_says_so_if_warnings_do_not() {
-    let noise = |it: i64| xorcast_model::Digest::of(&it.to_le_bytes()).to_string();
+    let noise = |it: i64| Digest::of(&it.to_le_bytes()).to_string();
     let mut judge = Judge::new(&Board::default(), 0, Place::default());
     for (index, keys, is_full) in [(1, 12_000, false), (2, 60_000, true)] {
         let rows = (0..keys).map(|key| format!("{},{}{}\n", &noise(key)[..8], noise(-key), noise(key + index)));
@@ -96,6 +97,25 @@ fn a_board_always_fits_the_log_and_says_so_if_warnings_do_not() {
         assert!(sealed.len() < 250 << 10 && board.warnings().count() >= 12_000);
         assert_eq!(board.warnings().any(|it| *it.0 == stale(None)), is_full);
     }
+}
+
+#[test]
+fn a_full_board_sheds_what_would_excuse_a_key_before_any_all_clear_or_dismissal() {
+    let mut judge = judge_at(Place::default(), 1, [Load::Over; 3]);
+    judge.look(2, Some(finding(2, 1, [Load::Over, Load::Fine, Load::Over])));
+    let mut board = judge.0.board;
+    board.dismiss(topic(KEYS[2]), Version::after(1, window(2)));
+    let mut level = board.levels[&topic(KEYS[0])].clone();
+    for key in 0..12_000 {
+        let noise = Digest::of(&i64::to_le_bytes(key)).to_string();
+        let segments =
+            (0..32u8).map(|at| SegmentId((at * 8 + noise.as_bytes()[usize::from(at) % noise.len()] % 8).into()));
+        level.warning.as_mut().unwrap().unread = segments.collect();
+        board.levels.insert(topic(&noise[..8]), level.clone());
+    }
+    let board = Board::open(Some(&board.seal()));
+    assert!(board.warnings().count() > 12_000 && board.warnings().all(|it| it.1.unread.is_empty()));
+    assert!(KEYS[1..].iter().all(|key| matches!(board.levels.get(&topic(key)), Some(Level { cleared: Some(_), .. }))));
 }
 
 #[test]
