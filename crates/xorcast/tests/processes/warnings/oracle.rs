@@ -13,9 +13,8 @@ const WINDOWS: usize = 20;
 /// In windows. Weather of the past would give its windows jobs.
 const AHEAD: i64 = 48;
 const RATING: u32 = 10;
-/// It is NULL for a hole in the weather or a short load, unless the rest is over by itself.
-const FORECAST: &str = "SELECT feeder,
-    CASE WHEN count(temp) = 2 AND min(n) = 2 OR max(kw + temp) > 10 THEN max(kw + temp) END AS kw
+/// It is NULL for a hole in the weather, unless the rest is over by itself.
+const FORECAST: &str = "SELECT feeder, CASE WHEN count(temp) = 2 OR max(kw + temp) > 10 THEN max(kw + temp) END AS kw
     FROM results.load
     LEFT JOIN weather ON ts - INTERVAL '750 minutes' IN (window_start, window_start + INTERVAL '15 minutes')
     WHERE window_start = window_start() - INTERVAL '30 minutes' GROUP BY 1";
@@ -60,7 +59,7 @@ impl Model {
         println!("{window}: {:?} fire, and {unknown:?} are unknown", self.firing);
         // A result that is neither true nor false for any key is not new.
         let has_hole = self.temps[self.loads.len() - 1..][..2].contains(&None);
-        let is_null = |key: usize| has_hole || self.loads[self.loads.len() - 3][key].1 < 2;
+        let is_null = |key: usize| has_hole || (self.has_word && self.loads[self.loads.len() - 3][key].1 < 2);
         let is_blind = (0..2).all(|key| !self.has_rating[key] || (is_null(key) && self.is_over(key).is_none()));
         eventually("the grid agrees with the model", || {
             let list = room.site.ok_json("warning list --cluster c --json");
@@ -93,7 +92,9 @@ fn run(seed: u64, has_word: bool) {
     room.look_up("ratings", "feeder,kw\nnone,0\n");
     room.set("load", LOAD, COUNTED);
     let lookback = if has_word { "--lookback 3600 --handles-gaps results.load" } else { "--lookback 1800" };
-    room.set("forecast", FORECAST, &format!("{lookback} --lookahead 45000 --forecasts --handles-gaps weather"));
+    // A forecast that is said to handle gaps must be NULL for a short load too.
+    let forecast = if has_word { FORECAST.replace(" OR ", " AND min(n) = 2 OR ") } else { FORECAST.into() };
+    room.set("forecast", &forecast, &format!("{lookback} --lookahead 45000 --forecasts --handles-gaps weather"));
     room.alert(
         "SELECT feeder, f.kw > r.kw AS is_over FROM results.forecast f JOIN ratings r USING (feeder)",
         "--handles-gaps ratings",
