@@ -78,8 +78,12 @@ class Broker:
                 return body
 
     def accept(self, has_session: bool) -> bytes:
-        self.peer = self.test.enterContext(self.server.accept()[0])
-        self.peer.settimeout(60)
+        # The collector first knocks with an empty connection.
+        while True:
+            self.peer = self.test.enterContext(self.server.accept()[0])
+            self.peer.settimeout(60)
+            if self.peer.recv(1, socket.MSG_PEEK):
+                break
         self.reader = self.test.enterContext(self.peer.makefile("rb"))
         greeting = self.receive(1)
         self.peer.sendall(bytes([0x20, 2, has_session, 0]))
