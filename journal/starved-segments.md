@@ -34,12 +34,13 @@ The limit is the air that the busiest sound segment was measured to need for its
 | Air: a usual segment; the busiest | 2.6; 3.7 | 2.4; 3.9 | 2.5; 3.3 | 2.5; 3.4 | 2.5; 3.8 | 2.7; 3.7 | 2.6; 3.9 |
 | Of that, control on the busiest | 1.7 | 1.7 | 1.3 | 1.4 | 1.6 | 1.8 | 1.7 |
 | Stolen from the machine with the last files | 55% | 56% | 43% | 44% | 50% | 62% | 48% |
-| The last crew | A large feeder's | On that machine | A large feeder's | Likewise | Likewise | Likewise | Likewise |
+| The last crew's segment | 53 | On that machine | 50 | 53 | 53 | 50 | 53 |
 
 All boxes used 637 CPU-seconds after the close, and 698 at worst, where 0.8.0 used 884 to 1,402. The largest box had 476 MiB.
 
 The two segments that the benchmark starved carried 1.06 and 1.09 times the usual air, and their windows took 1.08 times the others'. **That meets the target only in form:** the other windows had starved machines too, and worse ones.
-[On one machine](late-segments.md), where a starved box has a third less again, the target is missed.
+On 12 x 25 boxes and one idle machine, where a starved box has a third less again, **the target is missed.** Calm windows took 3.1 and 2.9 s, and starved ones 6.3, 6.6, 5.2 and 5.9, or 1.8 to 2.2 times as long.
+Their air was 0.96 to 1.36 times the usual, and each had one job. Their last files were acknowledged at 4.1 to 4.4 s, which is already 1.4 times a calm window. A third run [failed in its set-up](bugs/made-change-says-it-did-nothing.md) while the host was crowded.
 
 | Other cases, at 712ac9fd, with every answer right | Seconds | 0.8.0 | Target |
 |---|---|---|---|
@@ -49,6 +50,20 @@ The two segments that the benchmark starved carried 1.06 and 1.09 times the usua
 | 400 boxes and 120 GB, with the leader struck. The input's seed is the usual one | 3.9, 4.1, 3.9, 3.3 | 6.7 | 2.5: missed |
 
 The storm's input is now made beforehand, so its boxes had more processor time than 0.8.0's. No machine lost over 30% in it, or over 34% in the last row.
+
+## Small grids
+
+1f5c3e4b and 712ac9fd ran in turn on a machine of 32 cores, three times each, with new seeds, 12 faults, the leader struck and DuckDB's answers.
+
+| | Seconds to the result | CPU-seconds after the close |
+|---|---|---|
+| Fleet grid: 0.8.0 | 2.18, 2.10, 2.48 | 19.6, 18.9, 19.3 |
+| Now | 2.64, 2.32, 2.66 | 15.8, 15.8, 19.3 |
+| Quarter grid: 0.8.0 | 2.07, 2.66, 2.54 | 47.7, 48.6, 50.9 |
+| Now | 2.35, 2.22, 5.00 | 47.0, 46.7, 71.6 |
+
+**The fleet grid may have lost 0.2 s or more,** and the cause is not known. Calm windows in the simulator [lost as much](late-segments.md). Its first figure is of a second window, since one fault missed the first, which took 2.11 s.
+The third run lost 5% of the machine to other guests on the fleet grid, and 40% on the quarter grid.
 
 ## What each change gained
 
@@ -71,7 +86,7 @@ The best window is 0.9 s over the aim, and the worst 3.9.
 | Seconds | What | The measurement |
 |---|---|---|
 | 1 to 4.4 | **The last files of the worst machine.** No other segment can take them, and leaving them out is no speed | The last segment overhears them at 2.2 to 5.7 s, and a usual one at 1.2. It uses 1.1 to 1.9 times the usual processor time, and at most 1.3 times the air |
-| Up to 1.6 | **The largest feeders.** One has 330,000 meters, and a minute of it is one key | In six of seven windows the last crew was on segment 50 or 53. Five owners of 53 took 0.75 to 0.97 s, and others 0.1. A profile has them grouping, sorting and encoding rows again, so such a key probably leaves the reduce's quick path |
+| Up to 1.6 | **The largest feeders.** One has 330,000 meters, and a minute of it is one key | In six of seven windows the last crew was on segment 50 or 53. Five owners of 53 took 0.75 to 0.97 s, and others 0.1. A profile has them grouping, sorting and encoding rows again, so such a key probably leaves the reduce's quick path. Which feeders they own was not looked up |
 | 0.3 to 1.0 | From the pin to the orders | The job's input is still built file by file |
 | 0.3 to 0.5 | From the commit to the client | Not looked into |
 | Up to 1 | A late segment reduces twice: ahead, and again for the job | At f5dde6bb, from 5.5 to 6.3 s and from 6.5 to 7.9. The owners' answers ahead are of no use unless all have come |

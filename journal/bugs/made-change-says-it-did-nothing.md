@@ -2,7 +2,7 @@
 
 **Found by.** An independent tester (a model), with most voters running only 15 ms in every 0.6 to 0.85 s.
 
-**How it showed.** `schedule set` exited with 4 and "another request of this kind came in between". The schedule was set, once. A benchmark with starved segments once ended with the same words.
+**How it showed.** `schedule set` exited with 4 and "another request of this kind came in between". The schedule was set, once. Two benchmarks on crowded machines ended with the same words, and were not traced.
 
 **Cause.** The request took over 20 s, after which the client drops a copy. Its other copies had been overtaken by that one, and their refusal was printed.
 
