@@ -13,12 +13,12 @@ Each takes 40 machines of 8 cores, and the brief's grid 16. Fewer cores would me
 
 ## The answer
 
-**The worst of seven windows took 9.1 s, where 0.8.0 took 13 to 48. The aim of 5.2 s is missed, in every window.** Each had one job, and no leader changed without a fault.
+**The worst of seven windows took 9.1 s, where 0.8.0 took 13 to 48. The aim of twice the limit, 5.2 s, is missed in every window,** and so is the target of 4 s. Each had one job, and no leader changed without a fault.
 
 `bench --preset large --file-gap 10 --last-gap 10` ran at 712ac9fd, with 60 faults, input of a new seed, and DuckDB's answer. The machines' processors lacked AVX-512.
 In every window, other guests took 44 to 62% of some machine, and under 10% of a usual one. So no window was calm. [0.8.0's table](where-the-time-goes.md) is from other machines, whose worst lost as much.
 
-The limit is the air that the busiest sound segment was measured to need for its last files, the rows that cross and the output: 2.6 s. Three figures say when half of the segments had finished, when 90% had, and when the last had.
+The limit is the air that the busiest sound segment was measured to need for its last files, the rows that cross and the output: 2.6 s at the least, as was calculated before. The table's busiest segment is the leader's, by its control. Three figures say when half of the segments had finished, when 90% had, and when the last had.
 
 | Seconds from the close | Window 1 | 2: two starved | 3: leader struck | 4 | 5: two starved | 6: leader struck | 7 |
 |---|---|---|---|---|---|---|---|
@@ -38,7 +38,7 @@ The limit is the air that the busiest sound segment was measured to need for its
 
 All boxes used 637 CPU-seconds after the close, and 698 at worst, where 0.8.0 used 884 to 1,402. The largest box had 476 MiB.
 
-The two segments that the benchmark starved carried 1.06 and 1.09 times the usual air, and their windows took 1.08 times the others'. **That meets the target only in form:** the other windows had starved machines too, and worse ones.
+The two segments that the benchmark starved carried 1.06 and 1.09 times the usual air, and their windows took 1.08 times the others' median. **That meets the target only in form:** the other windows had starved machines too, and worse ones.
 On 12 x 25 boxes and one idle machine, where a starved box has a third less again, **the target is missed.** Calm windows took 3.1 and 2.9 s, and starved ones 6.3, 6.6, 5.2 and 5.9, or 1.8 to 2.2 times as long.
 Their air was 0.96 to 1.36 times the usual, and each had one job. Their last files were acknowledged at 4.1 to 4.4 s, which is already 1.4 times a calm window. A third run [failed in its set-up](bugs/made-change-says-it-did-nothing.md) while the host was crowded.
 
@@ -49,7 +49,7 @@ Their air was 0.96 to 1.36 times the usual, and each had one job. Their last fil
 | Live figures in it; on an island; until all was final after it | 17.5; 5.8; 55 | 27; 6.4; 55 | 10: missed; 10; 300 |
 | 400 boxes and 120 GB, with the leader struck. The input's seed is the usual one | 3.9, 4.1, 3.9, 3.3 | 6.7 | 2.5: missed |
 
-The storm's input is now made beforehand, so its boxes had more processor time than 0.8.0's. No machine lost over 30% in it, or over 34% in the last row.
+The storm's input is now made beforehand, so its boxes had more processor time than 0.8.0's. No machine lost over 30% in it, or over 34% in the last row, whose largest box had 487 MiB.
 
 ## Small grids
 
@@ -91,7 +91,7 @@ The best window is 0.9 s over the aim, and the worst 3.9.
 | 0.3 to 0.5 | From the commit to the client | Not looked into |
 | Up to 1 | A late segment reduces twice: ahead, and again for the job | At f5dde6bb, from 5.5 to 6.3 s and from 6.5 to 7.9. The owners' answers ahead are of no use unless all have come |
 
-The large feeders are the cheapest of these. Without them, window 4 would have ended only 0.2 s sooner, but windows 1 and 5 up to 1.4 and 1.6 s sooner.
+The large feeders are the cheapest of these. Without them, window 4 would have ended only 0.2 s sooner, as the next crew was on its worst machine, but windows 1 and 5 up to 1.4 and 1.6 s sooner.
 
 ## Wrong guesses
 

@@ -10,6 +10,7 @@
 
 **Test.** That one, unchanged, in `crates/catalog/tests/cluster/lead.rs`.
 
-**Cost.** After such an election, a leader that is slow to reach the voters stays for up to 4 s longer. If its predecessor has recovered, it stays for five minutes unless commits stop.
+**Cost.** After such an election, a leader that is slow to reach the voters stays for up to 4 s longer. If its predecessor has reported, one that turns slow within a minute stays for five minutes unless commits stop, and one that freezes stays in any case.
+A second reader (a model) noted that at a close every leader seems slow to itself. So a sound one that a short pause unseats there reports too. That case has no test, and this change came after the timings of 2,000 boxes.
 
 **Still open.** In two of the three seeds that were traced, the queue silenced the second leader too. In the third it made an offer after 10 s.

@@ -81,5 +81,6 @@ fn live_figures_of_a_segment_that_is_set_apart_have_a_streams_unlisted_rows() {
 
 #[test]
 fn known_issue_live_figures_lack_a_streams_rows_for_over_two_minutes_behind_an_uplink_that_loses_nine_tenths() {
-    assert!(live_lag_s(0.9) >= 120);
+    let lag_s = live_lag_s(0.9);
+    assert!((120..180).contains(&lag_s), "{lag_s}");
 }
