@@ -5,8 +5,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
+use crate::motion::Waiting;
 use crate::pool::ThreadPool;
 use crate::precedence;
 use crate::processor::{Priority, Processor};
@@ -44,13 +45,14 @@ enum Kind {
         planning: Box<[OnceLock<ThreadPool>; 3]>,
     },
     /// The costs are of brief work and of heavy.
-    Simulated { threads: usize, costs_us: [AtomicU64; 2] },
+    Simulated { threads: usize, costs_us: [AtomicU64; 2], hung: watch::Sender<Option<Work>> },
 }
 
 pub(crate) type Pool = (Work, Lane);
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Work {
+/// Each kind has its own threads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Work {
     Brief,
     Planning,
     Decoding,
@@ -95,7 +97,10 @@ impl Cpu {
     }
 
     pub fn simulated_with_threads(threads: usize) -> Self {
-        Self { kind: Arc::new(Kind::Simulated { threads, costs_us: Default::default() }), lane: Lane::First }
+        Self {
+            kind: Arc::new(Kind::Simulated { threads, costs_us: Default::default(), hung: Default::default() }),
+            lane: Lane::First,
+        }
     }
 
     /// Makes each piece of simulated work take this long.
@@ -109,6 +114,13 @@ impl Cpu {
                 .iter()
                 .zip([brief, heavy])
                 .for_each(|(us, cost)| us.store(cost.as_micros() as u64, Ordering::Relaxed));
+        }
+    }
+
+    /// From now on no simulated work of this kind begins, as if its threads were blocked.
+    pub fn set_simulated_hang(&self, kind: Option<Work>) {
+        if let Kind::Simulated { hung, .. } = &*self.kind {
+            hung.send_replace(kind);
         }
     }
 
@@ -146,19 +158,26 @@ impl Cpu {
 
     async fn run<T: Send + 'static>(&self, kind: Work, work: impl FnOnce() -> T + Send + 'static) -> T {
         match &*self.kind {
-            Kind::Simulated { costs_us, .. } => {
+            Kind::Simulated { costs_us, hung, .. } => {
+                if *hung.borrow() == Some(kind) {
+                    _ = hung.subscribe().wait_for(|&it| it != Some(kind)).await.map(drop);
+                }
+                let waiting = Waiting::moving_while(|| true);
                 let cost_us = costs_us[usize::from(kind == Work::Heavy)].load(Ordering::Relaxed);
                 if cost_us > 0 {
                     tokio::time::sleep(Duration::from_micros(cost_us)).await;
                 }
-                let Some(processor) = Processor::current() else { return work() };
+                let Some(processor) = Processor::current() else {
+                    waiting.end();
+                    return work();
+                };
                 let (lane, priority) = match (kind, self.lane) {
                     (Work::Brief, _) => (Lane::First, Priority::Brief),
                     (Work::Planning | Work::Scheduling, lane) => (lane, Priority::Brief),
                     (Work::Heavy, lane) if self.is_background() => (lane, Priority::Background),
                     (_, lane) => (lane, Priority::Heavy),
                 };
-                processor.run((kind, lane), priority, work).await
+                waiting.until(processor.run((kind, lane), priority, work)).await
             }
             Kind::Threads { brief, heavy, others, planning } => {
                 let [background, intake, queries, chains, decoding, scheduling] = &**others;
@@ -178,13 +197,17 @@ impl Cpu {
                     (Work::Heavy, Lane::Background) => background.get_or_init(start("background", BACKGROUND_NICENESS)),
                 };
                 let (done, result) = oneshot::channel();
-                threads.spawn(move || {
+                let waiting = threads.spawn(move || {
                     let _vigil = (kind != Work::Brief).then(precedence::Vigil::keep);
                     if !done.is_closed() {
                         drop(done.send(catch_unwind(AssertUnwindSafe(work))));
                     }
                 });
-                result.await.expect("the pool outlives its callers").unwrap_or_else(|panic| resume_unwind(panic))
+                waiting
+                    .until(result)
+                    .await
+                    .expect("the pool outlives its callers")
+                    .unwrap_or_else(|panic| resume_unwind(panic))
             }
         }
     }

@@ -10,6 +10,7 @@ pub mod engine;
 mod excerpt;
 mod grid;
 pub mod meter;
+pub mod motion;
 mod object;
 mod outcome;
 mod own_window;
@@ -27,7 +28,7 @@ pub mod writes;
 
 pub use budget::{Cache, MemoryBudget, Reservation};
 pub use checked::{CheckedFile, CheckedPath, CheckedWriter};
-pub use cpu::{Cpu, STACK_BYTES};
+pub use cpu::{Cpu, STACK_BYTES, Work};
 pub use digest::Digest;
 pub use disk_reserve::DiskReserve;
 pub use excerpt::Excerpt;

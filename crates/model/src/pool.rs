@@ -1,28 +1,36 @@
 //! Threads that take work in order, and sleep as soon as there is none. Rayon's yield the processor some thirty times
 //! first, which costs more than most of a box's pieces of work. See journal/quiet-boxes.md.
 
-use std::sync::{Arc, Mutex, mpsc};
+use std::fs::File;
+use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::thread;
 
-use crate::STACK_BYTES;
+use rustix::process::Pid;
 
-type Job = Box<dyn FnOnce() + Send>;
+use crate::motion::Waiting;
+use crate::{STACK_BYTES, precedence};
+
+/// It is told which of the threads runs it.
+type Job = Box<dyn FnOnce(usize) + Send>;
 
 /// Its threads end once it is dropped and their work is done.
 pub(crate) struct ThreadPool {
     jobs: mpsc::Sender<Job>,
     pub threads: usize,
+    ids: Arc<[OnceLock<Pid>]>,
 }
 
 impl ThreadPool {
     pub fn start(name: &str, threads: usize, prepare: impl FnOnce() + Clone + Send + 'static) -> Self {
         let (jobs, queue) = mpsc::channel::<Job>();
         let (queue, threads) = (Arc::new(Mutex::new(queue)), threads.max(1));
-        for _ in 0..threads {
-            let (queue, prepare) = (queue.clone(), prepare.clone());
+        let ids = Arc::from_iter((0..threads).map(|_| OnceLock::new()));
+        for number in 0..threads {
+            let (queue, prepare, ids): (_, _, Arc<[_]>) = (queue.clone(), prepare.clone(), Arc::clone(&ids));
             let serve = move || {
                 prepare();
-                std::iter::from_fn(|| queue.lock().ok()?.recv().ok()).for_each(|job| job());
+                _ = precedence::this_thread().map(|id| ids[number].set(id));
+                std::iter::from_fn(|| queue.lock().ok()?.recv().ok()).for_each(|job| job(number));
             };
             thread::Builder::new()
                 .name(name.into())
@@ -30,11 +38,23 @@ impl ThreadPool {
                 .spawn(serve)
                 .expect("threads can be started");
         }
-        Self { jobs, threads }
+        Self { jobs, threads, ids }
     }
 
-    /// `job` must not panic.
-    pub fn spawn(&self, job: impl FnOnce() + Send + 'static) {
-        _ = self.jobs.send(Box::new(job));
+    /// `job` must not panic. It moves unless its thread is blocked, or all are while it is queued.
+    pub fn spawn(&self, job: impl FnOnce() + Send + 'static) -> Waiting {
+        let (ids, runner) = (self.ids.clone(), Arc::new(OnceLock::new()));
+        let known = runner.clone();
+        _ = self.jobs.send(Box::new(move |number| {
+            _ = runner.set(number);
+            job();
+        }));
+        Waiting::moving_while(move || !known.get().map_or(&ids[..], |&it| &ids[it..=it]).iter().all(is_blocked))
     }
+}
+
+/// Where /proc does not say, only the end of a job shows that it has moved.
+fn is_blocked(id: &OnceLock<Pid>) -> bool {
+    let status = id.get().and_then(|id| File::open(format!("/proc/self/task/{}/stat", id.as_raw_nonzero())).ok());
+    status.is_none_or(|it| precedence::is_blocked(&it))
 }

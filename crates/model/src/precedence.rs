@@ -45,7 +45,7 @@ fn enrolled() -> MutexGuard<'static, Threads> {
 }
 
 /// Nothing if /proc counts in another namespace, where the number would name a stranger.
-fn this_thread() -> Option<Pid> {
+pub(crate) fn this_thread() -> Option<Pid> {
     let path = std::fs::read_link("/proc/thread-self").ok()?;
     let number = path.strip_prefix(Path::new(&std::process::id().to_string()).join("task")).ok()?;
     Pid::from_raw(number.to_str()?.parse().ok()?)
@@ -123,12 +123,15 @@ impl Precedence {
     }
 
     fn is_blocked(&self, status: &File) -> bool {
-        // Its state follows its name, as in "17 (link) S".
-        let mut line = [0; 48];
-        !self.is_resting.load(SeqCst)
-            && status.read_at(&mut line, 0).is_ok()
-            && line.windows(3).any(|it| it == b") S" || it == b") D")
+        !self.is_resting.load(SeqCst) && is_blocked(status)
     }
+}
+
+/// By a thread's `stat` in /proc. One that only waits for a core is not.
+pub(crate) fn is_blocked(status: &File) -> bool {
+    // Its state follows its name, as in "17 (link) S".
+    let mut line = [0; 48];
+    status.read_at(&mut line, 0).is_ok() && line.windows(3).any(|it| it == b") S" || it == b") D")
 }
 
 #[test]

@@ -23,6 +23,7 @@ mod protocol;
 mod pump;
 mod relay;
 pub mod sim;
+mod stalls;
 mod stragglers;
 mod survey;
 mod types;

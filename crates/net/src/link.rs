@@ -1,6 +1,6 @@
 //! The interface that the rest of a box uses.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::AbortHandle;
+use xorcast_model::motion::{self, Waiting};
 use xorcast_model::precedence::Precedence;
 use xorcast_model::{Grid, NodeId, SegmentId};
 
@@ -21,7 +22,8 @@ use crate::driver::{self, Addresses};
 use crate::kin::{self, Kind};
 use crate::protocol::{Endpoint, Identity, Order, Spray, Ticket, Topology};
 use crate::pump::{Reply, Shared, ShutDownOnDrop};
-use crate::stragglers::{self, Paces};
+use crate::stalls::HOW_LONG_STILL;
+use crate::stragglers::{self, PING, Paces};
 use crate::{
     CallError, Class, ConfigError, Counters, Health, Incarnation, KeyRing, MESSAGE_BYTES_MAX, NarrowPath,
     NetworkConfig, SPRAY_BYTES_MAX, Service, Urgency,
@@ -81,6 +83,7 @@ impl Link {
         stragglers::serve(&link);
         crate::relay::serve(&link);
         crate::overdue::serve(&link);
+        crate::stalls::serve(&link);
         link
     }
 
@@ -140,7 +143,8 @@ impl Link {
         Duration::from_micros(bytes.saturating_mul(8_000_000).checked_div(share.unwrap_or(0)).unwrap_or(0))
     }
 
-    /// Runs the peer's handler at most once, and waits for as long as the peer shows signs of life.
+    /// Runs the peer's handler at most once, and waits for as long as the peer shows signs of life. A handler that hangs
+    /// does not end that, so see [`Self::unless_stalled`].
     ///
     /// The call starts when the future is first polled, and stops when it is dropped. Calls may overtake each other.
     pub fn call(
@@ -170,20 +174,22 @@ impl Link {
         stream::once(async move { link.start_calls(peers, service, class, request) }).flatten().boxed()
     }
 
-    fn start_calls(&self, awaited: BTreeSet<NodeId>, service: Service, class: Class, request: Bytes) -> Replies {
+    fn start_calls(&self, peers: BTreeSet<NodeId>, service: Service, class: Class, request: Bytes) -> Replies {
         let (me, (sender, channel), request) = (self.id(), mpsc::unbounded_channel(), self.tagged(request));
-        let urgency = Urgency::current();
+        let (urgency, is_work) = (Urgency::current(), ![PING, HOW_LONG_STILL].contains(&service));
+        let awaited = peers.into_iter().map(|it| (it, is_work.then(|| Waiting::for_call(it, service.0)))).collect();
         let mut replies = Replies { link: self.clone(), ticket: None, channel, awaited, own_handler: None };
         if request.len() > MESSAGE_BYTES_MAX {
-            replies.awaited.iter().for_each(|&peer| _ = sender.send((peer, Err(CallError::TooLarge))));
+            replies.awaited.keys().for_each(|&peer| _ = sender.send((peer, Err(CallError::TooLarge))));
             return replies;
         }
-        if replies.awaited.contains(&me) && !self.shared().stop.is_cancelled() {
+        if replies.awaited.contains_key(&me) && !self.shared().stop.is_cancelled() {
             let mut own = OwnReply { link: self.clone(), sender: sender.clone(), reply: Err(CallError::NotServed) };
             let task = self.shared().spawn_handler(me, service, urgency, request.clone(), move |reply| own.set(reply));
-            replies.own_handler = Some(task);
+            replies.own_handler = Some(task.handle.clone());
+            self.shared().note_own_handler(task);
         }
-        let peers: Vec<_> = replies.awaited.iter().copied().filter(|&peer| peer != me).collect();
+        let peers: Vec<_> = replies.awaited.keys().copied().filter(|&peer| peer != me).collect();
         if !peers.is_empty() {
             let order = move |ticket| Order { ticket, peers, service, class, urgency, request };
             replies.ticket = self.issue_ticket(sender, move |endpoint, ticket| endpoint.call(order(ticket)));
@@ -238,8 +244,8 @@ impl Link {
         let (urgency, boxes, frames) = (Urgency::current(), boxes.to_vec(), frames.into());
         let spray = Spray { service, class, urgency, sequence, boxes, frames };
         let ticket = self.issue_ticket(sender, |endpoint, ticket| endpoint.spray(ticket, spray));
-        let mut sending = Replies { link: self.clone(), ticket, channel, awaited: BTreeSet::new(), own_handler: None };
-        sending.channel.recv().await;
+        let mut sending = Replies { link: self.clone(), ticket, channel, awaited: BTreeMap::new(), own_handler: None };
+        motion::bounded(sending.channel.recv()).await;
     }
 
     /// `handler` runs on the link's own thread, so it must be quick.
@@ -340,7 +346,7 @@ struct Replies {
     link: Link,
     ticket: Option<Ticket>,
     channel: mpsc::UnboundedReceiver<Reply>,
-    awaited: BTreeSet<NodeId>,
+    awaited: BTreeMap<NodeId, Option<Waiting>>,
     own_handler: Option<AbortHandle>,
 }
 
@@ -348,9 +354,9 @@ impl Stream for Replies {
     type Item = Reply;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Reply>> {
-        let Some(&first) = self.awaited.first() else { return Poll::Ready(None) };
+        let Some(&first) = self.awaited.keys().next() else { return Poll::Ready(None) };
         let reply = ready!(self.channel.poll_recv(context)).unwrap_or((first, Err(CallError::Closed)));
-        self.awaited.remove(&reply.0);
+        self.awaited.remove(&reply.0).flatten().into_iter().for_each(Waiting::end);
         if self.awaited.is_empty() {
             self.ticket.take().map(|ticket| self.link.shared().tickets.lock().open.remove(&ticket));
         }

@@ -13,6 +13,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 use xorcast_model::NodeId;
+use xorcast_model::motion::Motion;
 
 use crate::doze::Doze;
 use crate::driver::{Driver, Received};
@@ -44,6 +45,13 @@ pub struct Tickets {
     pub open: BTreeMap<Ticket, mpsc::UnboundedSender<Reply>>,
 }
 
+/// A handler at work on a request.
+pub struct Running {
+    pub handle: AbortHandle,
+    service: Service,
+    motion: Motion,
+}
+
 pub struct Shared {
     pub id: NodeId,
     pub topology: RwLock<Arc<Topology>>,
@@ -56,7 +64,9 @@ pub struct Shared {
     /// Of any thread, and of the link's alone.
     pub own_stalls: Mutex<OwnStalls>,
     pub link_stalls: Mutex<OwnStalls>,
-    running: Mutex<BTreeMap<RequestId, AbortHandle>>,
+    running: Mutex<BTreeMap<RequestId, Running>>,
+    /// For this box's calls to itself. Some have ended.
+    running_for_self: Mutex<Vec<Running>>,
     /// Where handlers run.
     runtime: Handle,
     /// That of the link's thread. A simulated link has none.
@@ -82,6 +92,7 @@ impl Shared {
             own_stalls: Mutex::default(),
             link_stalls: Mutex::default(),
             running: Mutex::default(),
+            running_for_self: Mutex::default(),
             runtime: Handle::current(),
             own_runtime: OnceLock::new(),
             started: Instant::now(),
@@ -123,7 +134,7 @@ impl Shared {
         let handlers = std::mem::take(&mut *self.handlers.write());
         let tickets = std::mem::take(&mut self.tickets.lock().open);
         let running = std::mem::take(&mut *self.running.lock());
-        running.values().for_each(AbortHandle::abort);
+        running.values().for_each(|it| it.handle.abort());
         drop((handlers, tickets));
     }
 
@@ -201,7 +212,7 @@ impl Shared {
                 });
                 self.running.lock().insert(id, task);
             }
-            Event::Abandoned(id) => _ = self.running.lock().remove(&id).inspect(AbortHandle::abort),
+            Event::Abandoned(id) => _ = self.running.lock().remove(&id).inspect(|it| it.handle.abort()),
             Event::Answered(id) => _ = self.running.lock().remove(&id),
             Event::Reply { ticket, from, reply } => {
                 _ = self.tickets.lock().open.get(&ticket).map(|replies| replies.send((from, reply)));
@@ -225,7 +236,7 @@ impl Shared {
         urgency: Urgency,
         request: Bytes,
         done: impl FnOnce(Result<Bytes, CallError>) + Send + 'static,
-    ) -> AbortHandle {
+    ) -> Running {
         let (handlers, stop) = (self.handlers.read(), self.stop.clone());
         let (handler, runtime) = match handlers.on_own_thread.get(&service) {
             Some(handler) => (Some(handler.clone()), self.own_runtime()),
@@ -241,7 +252,24 @@ impl Shared {
                 }
             }
         };
-        runtime.spawn(urgency.scope(task)).abort_handle()
+        let motion = Motion::default();
+        Running { handle: runtime.spawn(urgency.scope(motion.scope(task))).abort_handle(), service, motion }
+    }
+
+    pub fn note_own_handler(&self, handler: Running) {
+        let mut running = self.running_for_self.lock();
+        running.retain(|it| !it.handle.is_finished());
+        running.push(handler);
+    }
+
+    pub fn motions_of_handlers(&self, caller: NodeId, service: Service) -> Vec<Motion> {
+        let motion = |it: &Running| (it.service == service && !it.handle.is_finished()).then(|| it.motion.clone());
+        match caller == self.id {
+            true => self.running_for_self.lock().iter().filter_map(motion).collect(),
+            false => {
+                self.running.lock().iter().filter(|it| it.0.from == caller).filter_map(|it| motion(it.1)).collect()
+            }
+        }
     }
 }
 

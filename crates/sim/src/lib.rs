@@ -8,6 +8,7 @@ mod clients;
 mod costs;
 mod engine;
 pub mod fuzz;
+mod hangs;
 mod heavy_loss;
 mod history;
 mod main_job;
@@ -26,6 +27,7 @@ use std::sync::Once;
 use std::time::Duration;
 
 pub use crate::storm::backlog::scenario as backlog_scenario;
+pub use hangs::Organ;
 pub use history::{Promise, Violation};
 pub use main_job::{Figures, MainJob, run_main_job};
 pub use scenario::{Regime, Scenario};

@@ -11,7 +11,9 @@ use bytes::{Bytes, BytesMut};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use tokio::sync::watch;
 
+use crate::overdue::Deadlines;
 use crate::{Disk, FileInfo, folder_of};
 
 /// Clones share the files. After `crash`, `wipe` or `roll_back`, the `Disk`s that `mount` gave earlier fail every
@@ -31,6 +33,8 @@ struct State {
     boot: u64,
     capacity_bytes: u64,
     is_read_only: bool,
+    /// While it hangs, with the time by which a call should have ended.
+    hang: watch::Sender<Option<Deadlines>>,
     sync_latency: RangeInclusive<Duration>,
     rng: SmallRng,
 }
@@ -109,6 +113,7 @@ impl MemoryDisk {
             boot: 0,
             capacity_bytes: u64::MAX,
             is_read_only: false,
+            hang: watch::Sender::default(),
             sync_latency: Duration::ZERO..=Duration::ZERO,
             rng: SmallRng::seed_from_u64(seed),
         })))
@@ -188,6 +193,12 @@ impl MemoryDisk {
         self.0.lock().is_read_only = is_read_only;
     }
 
+    /// No call ends meanwhile, but for those that block, since a simulation has one thread.
+    pub fn set_hung(&self, is_hung: bool) {
+        let hang = is_hung.then(Deadlines::default).inspect(|it| _ = it.set(0));
+        self.0.lock().hang.send_replace(hang);
+    }
+
     pub fn files(&self) -> Vec<FileInfo> {
         self.0.lock().files.iter().map(|(name, file)| FileInfo { name: name.clone(), bytes: file.bytes() }).collect()
     }
@@ -212,7 +223,15 @@ impl Mounted {
         if self.state()?.is_read_only { Err(ErrorKind::ReadOnlyFilesystem.into()) } else { Ok(()) }
     }
 
+    async fn outwait_hang(&self) {
+        let mut hang = self.disk.0.lock().hang.subscribe();
+        if hang.borrow().is_some() {
+            _ = hang.wait_for(Option::is_none).await.map(drop);
+        }
+    }
+
     async fn wait_for_sync(&self) -> io::Result<()> {
+        self.outwait_hang().await;
         self.check_is_writable()?;
         let latency = self.state()?.draw_sync_latency();
         if !latency.is_zero() {
@@ -238,6 +257,7 @@ impl Disk for Mounted {
 
     async fn append(&self, name: &str, content: Bytes) -> io::Result<()> {
         folder_of(name)?;
+        self.outwait_hang().await;
         let mut state = self.state()?;
         let fitting = state.free_bytes().min(content.len() as u64);
         state.files.entry(name.to_owned()).or_default().unsynced.extend_from_slice(&content[..fitting as usize]);
@@ -260,6 +280,7 @@ impl Disk for Mounted {
     }
 
     async fn read_at(&self, name: &str, offset: u64, bytes: usize) -> io::Result<Bytes> {
+        self.outwait_hang().await;
         self.read_at_blocking(name, offset, bytes)
     }
 
@@ -273,6 +294,7 @@ impl Disk for Mounted {
     }
 
     async fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>> {
+        self.outwait_hang().await;
         self.check_is_writable()?;
         let mut files = self.disk.files();
         files.retain(|file| folder_of(&file.name).is_ok_and(|found| found == folder));
@@ -281,6 +303,7 @@ impl Disk for Mounted {
 
     async fn remove(&self, name: &str) -> io::Result<()> {
         folder_of(name)?;
+        self.outwait_hang().await;
         let state = &mut *self.state()?;
         if state.durable.0.len() >= state.files.len() + REMOVALS_UNSYNCED_MAX {
             state.durable.0.retain(|name, _| state.files.contains_key(name));
@@ -290,6 +313,11 @@ impl Disk for Mounted {
     }
 
     async fn free_bytes(&self) -> io::Result<u64> {
+        self.outwait_hang().await;
         Ok(self.state()?.free_bytes())
+    }
+
+    fn is_stuck(&self) -> bool {
+        self.disk.0.lock().hang.borrow().as_ref().is_some_and(Deadlines::is_one_missed)
     }
 }

@@ -13,6 +13,7 @@ mod multicast;
 mod overload;
 mod relay;
 mod security;
+mod stalls;
 mod thin;
 mod urgency;
 

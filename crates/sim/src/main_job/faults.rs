@@ -78,6 +78,24 @@ impl Trial<'_> {
         self.set_share(leader, 1.0);
     }
 
+    /// Every part comes to the same choice. The box's own last files may never be listed.
+    pub async fn hang(&self) -> Option<()> {
+        let (organ, grid) = (self.job.hang?, &self.world.scenario.grid);
+        until(self.world, self.close_unix_ms - i64::from(self.job.hang_before) * 1000).await;
+        let mut node = self.leader()?;
+        if let Some(place) = self.job.hang_on {
+            let spared = [node, self.plan.client].map(|it| grid.segment_of(it));
+            let segment = grid.segments().into_iter().rfind(|&it| !spared.contains(&Some(it)))?;
+            node = Vec::from_iter(grid.nodes_on(segment)).into_iter().nth_back(place.into())?;
+        }
+        self.stormbound.borrow_mut().insert(node);
+        self.world.disks.contains_key(&node).then(|| {
+            self.note(format_args!("{organ:?} hangs on {node}"));
+            self.note_struck(node);
+            self.world.hang(node, organ);
+        })
+    }
+
     /// Runs beside a box's last files, and never returns.
     pub async fn lag(&self, node: NodeId) {
         let (segment, place) = (node.0 / self.job.boxes, node.0 % self.job.boxes);

@@ -116,7 +116,7 @@ async fn run(world: &World<'_>, part: &Part) {
         let collectors = FuturesUnordered::from_iter(world.disks.keys().map(|&node| trial.collect(node))).count();
         let stalls = join_all(job.stall_leader.iter().map(|&before_s| trial.stall_leader(before_s)));
         let hiccups = join_all(world.scenario.grid.segments().into_iter().map(|segment| trial.hiccup(segment)));
-        tokio::join!(biased; trial.count(), collectors, stalls, hiccups, trial.storm(), trial.withdraw(), trial.watch_leaders());
+        tokio::join!(biased; trial.count(), collectors, stalls, hiccups, trial.storm(), trial.hang(), trial.withdraw(), trial.watch_leaders());
     };
     let client = async { if part.index == 0 { trial.judge().await } else { pending().await } };
     tokio::select! { biased; () = beside => {}, () = client => {} }

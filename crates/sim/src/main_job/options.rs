@@ -9,7 +9,7 @@ use xorcast_net::sim::Conditions;
 use xorcast_node::Policy;
 
 use crate::scenario::exactly;
-use crate::{Regime, Scenario};
+use crate::{Organ, Regime, Scenario};
 
 /// By default each box has the mean load of the large grid, and a third of a core.
 #[derive(Clone, Debug, Parser)]
@@ -69,6 +69,15 @@ pub struct MainJob {
     /// Each segment has one about every so many seconds: it stalls, or its uplink chokes, for up to a second. That counts as no fault
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     pub hiccups: Option<u32>,
+    /// On one box this never answers, while pings do: disk, brief, heavy, planning, decoding, scheduling, or a service's number
+    #[arg(long, value_name = "WHAT")]
+    pub hang: Option<Organ>,
+    /// That box's place in a segment without the leader or the client, from its end [default: the leader itself]
+    #[arg(long, value_name = "PLACE")]
+    pub hang_on: Option<u16>,
+    /// So many seconds before the close, it begins to hang
+    #[arg(long, default_value_t = 1, value_name = "SECONDS")]
+    pub hang_before: u32,
     /// Just before the last files, an operator withdraws one box's first
     #[arg(long)]
     pub withdraw: bool,
