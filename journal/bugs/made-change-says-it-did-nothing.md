@@ -6,4 +6,8 @@
 
 **Cause.** The request took over 20 s, after which the client drops a copy. Its other copies had been overtaken by that one, and their refusal was printed.
 
-**Not mended,** and it has no test. A change's copy should not be dropped before the client gives up, and the message should say that the change may have been made.
+**Fix.** No copy of a change is dropped before the client gives up. Each refusal for being overtaken renews its patience, up to 120 s. If it does give up, it says that the change may have been made.
+
+**Test.** `a_change_waits_for_the_slow_copy_that_has_overtaken_the_others`, and the next, in `crates/xorcast/src/client/mod.rs`.
+
+**Cost.** Sixteen boxes that take a change and never answer now use up the client's tries, where it went on to others after 20 s.

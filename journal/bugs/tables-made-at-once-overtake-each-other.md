@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Still open.** Other requests about one table, such as withdrawals of different files, pass one at a time too. The log would have to know which of them commute. To order them by the positions that they were handed does not help, since clients that ask together are handed the same.
+**Later,** the exemption gave way to [kinds of request](../order-of-requests.md#which-requests-pass-each-other), so that withdrawals of different files pass each other too.

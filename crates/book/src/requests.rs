@@ -6,6 +6,7 @@
 //!
 //! A box that is paused or cut off may read the position long after its client has gone. So the client is handed one, and
 //! sends it back with the request. Whatever anyone asks for once that client has stopped waiting lies after that position.
+//! A request is overtaken only by those that it could undo, so that many clients can ask for things of one [`Kind`] at once.
 
 use minicbor::{Decode, Encode};
 use xorcast_input::{self as input, Intake, Position, Rule, Rules};
@@ -32,9 +33,9 @@ pub(crate) enum Subject {
     Backfills(#[n(0)] String),
     #[n(4)]
     Cancellation(#[n(0)] String),
-    /// Any request about it that has succeeded, even if it changed nothing.
+    /// Any request of this kind about it that has succeeded, even if it changed nothing.
     #[n(5)]
-    Requests(#[n(0)] Topic, #[n(1)] String),
+    Requests(#[n(0)] Topic, #[n(1)] String, #[n(2)] Kind),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -50,6 +51,55 @@ pub(crate) enum Topic {
     Setting,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+pub(crate) enum Kind {
+    /// It sets or removes the thing as a whole.
+    #[n(0)]
+    Decree,
+    /// It asks for a table or a job that is there, so it changes nothing, or is refused for its definition.
+    #[n(1)]
+    Affirmation,
+    #[n(2)]
+    Load,
+    #[n(3)]
+    Withdrawal,
+    #[n(4)]
+    Dismissal,
+    #[n(5)]
+    Loss,
+    #[n(6)]
+    Start,
+    #[n(7)]
+    Stop,
+    #[n(8)]
+    Replacement,
+    #[n(9)]
+    StatedTime,
+}
+
+impl Kind {
+    /// Loads and the times that they state come all the time, and would starve an operator.
+    const OVERTAKING: [Self; 8] = [
+        Self::Decree,
+        Self::Affirmation,
+        Self::Withdrawal,
+        Self::Dismissal,
+        Self::Loss,
+        Self::Start,
+        Self::Stop,
+        Self::Replacement,
+    ];
+
+    fn could_undo(self, later: Self) -> bool {
+        match (self, later) {
+            (Self::Decree, _) => true,
+            (Self::Affirmation, _) | (_, Self::Affirmation) | (Self::Load, Self::Loss) => false,
+            _ => self != later,
+        }
+    }
+}
+
 impl Command {
     /// The same for a client that was still waiting when the log was at `position`, if a later request could be undone
     /// by it. One that has named no position gives the highest.
@@ -63,9 +113,9 @@ impl Command {
         Some(Self::AsOf { seen, change: Box::new(self.change().clone()), asked_at: is_ordered.then_some(position) })
     }
 
-    fn topic(&self) -> Option<Subject> {
+    fn topic(&self) -> Option<(Topic, &String)> {
         use input::Command::{AlterTable, CreateTable, DropTable, LoadLookup, SetRetention};
-        let (topic, name) = match self {
+        Some(match self {
             Self::Input(CreateTable { name, .. } | AlterTable { name, .. } | DropTable { name, .. }) => {
                 (Topic::Table, name)
             }
@@ -84,16 +134,7 @@ impl Command {
             Self::Cancel { job, .. } if !crate::is_query_id(job) => (Topic::Job, job),
             Self::SetSetting { name, .. } => (Topic::Setting, name),
             _ => return None,
-        };
-        Some(Subject::Requests(topic, name.clone()))
-    }
-
-    /// Loads and the times that they state may come in any order, and all the time.
-    fn holds_up_others(&self) -> bool {
-        !matches!(
-            self,
-            Self::Input(input::Command::Intake { intake: Intake::Load { .. } | Intake::VouchForSpan { .. }, .. })
-        )
+        })
     }
 }
 
@@ -134,29 +175,49 @@ impl State {
         execute: fn(&mut Self, Command) -> Verdict,
     ) -> Verdict {
         let asked_at = asked_at.filter(|_| self.rules().has(Rule::OrderedRequests));
-        let Some((asked_at, topic)) = asked_at.and_then(|at| Some((at, change.topic()?))) else {
-            return execute(self, change);
-        };
-        if self.revisions.of(&topic) > asked_at && !self.has_table_of(&change) {
+        let (Some(asked_at), Some((topic, name))) = (asked_at, change.topic()) else { return execute(self, change) };
+        let (name, kind) = (name.clone(), self.kind_of(&change));
+        let requests = |kind| Subject::Requests(topic, name.clone(), kind);
+        if Kind::OVERTAKING.into_iter().any(|it| kind.could_undo(it) && self.revisions.of(&requests(it)) > asked_at) {
             return Err(Refusal::Overtaken);
         }
-        let holds_up_others = change.holds_up_others();
+        // Those of its kind pass each other, but for its own copies.
+        let copies = match &change {
+            Command::Input(deed @ input::Command::Intake { .. }) => deed.subject().map(Subject::Input),
+            _ => None,
+        };
         let applied = execute(self, change)?;
-        if holds_up_others {
-            self.revisions.raise(topic, self.position);
+        if Kind::OVERTAKING.contains(&kind) {
+            copies.into_iter().chain([requests(kind)]).for_each(|it| self.revisions.raise(it, self.position));
         }
         Ok(applied)
     }
 
-    /// A request to make a table that exists can undo nothing: it changes nothing, or is refused for its definition.
-    fn has_table_of(&self, change: &Command) -> bool {
-        matches!(change, Command::Input(input::Command::CreateTable { name, .. }) if self.input.table(name).is_some())
+    fn kind_of(&self, change: &Command) -> Kind {
+        use input::Command::{CreateTable, Intake as Deed};
+        let stands = |id: &str| self.is_running(id) || self.jobs.get(id).is_some_and(|it| it.committed().is_some());
+        match change {
+            Command::Submit(submission) if stands(&submission.id) => Kind::Affirmation,
+            Command::Input(CreateTable { name, .. }) if self.input.table(name).is_some() => Kind::Affirmation,
+            Command::Input(Deed { intake, .. }) => match intake {
+                Intake::Load { .. } => Kind::Load,
+                Intake::VouchForSpan { .. } => Kind::StatedTime,
+                Intake::Withdraw { .. } => Kind::Withdrawal,
+                Intake::Dismiss { .. } | Intake::DismissFiles { .. } => Kind::Dismissal,
+                Intake::DeclareLost { .. } | Intake::GiveUpLoad { .. } | Intake::WriteOff { .. } => Kind::Loss,
+                Intake::StartFeeding { .. } => Kind::Start,
+                Intake::StopFeeding { .. } => Kind::Stop,
+                Intake::Replacement { .. } => Kind::Replacement,
+                _ => Kind::Decree,
+            },
+            _ => Kind::Decree,
+        }
     }
 
     pub(crate) fn check_not_overtaken(&self, seen: Position, change: &Command) -> Result<(), Refusal> {
         let subject = match change {
             Command::AsOf { .. } => return Err(Refusal::Invalid("a change can have only one condition".into())),
-            _ if self.has_table_of(change) => None,
+            _ if self.kind_of(change) == Kind::Affirmation => None,
             // It was meant for an earlier table of this name.
             Command::Input(input::Command::Intake { table, .. } | input::Command::SetRetention { table, .. })
                 if self.input.table_id(table) > Some(seen) =>

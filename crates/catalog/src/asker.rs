@@ -23,6 +23,11 @@ impl Asker {
         ASKED_AT.try_with(|it| Self(it.get())).ok()
     }
 
+    /// For the leader, if it carries on the work.
+    pub fn position(self) -> Position {
+        self.0
+    }
+
     /// The log refuses what `work` proposes if a later request has come first.
     pub async fn serve<T>(self, work: impl Future<Output = T>) -> T {
         ASKED_AT.scope(Cell::new(self.0), work).await

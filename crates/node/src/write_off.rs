@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
-use xorcast_catalog::{File, Intake, Leadership, Position, Refusal, Rule, Whom, input};
+use xorcast_catalog::{Asker, Command, File, Intake, Leadership, Position, Refusal, Rule, Whom, input};
 use xorcast_model::{Grid, NodeId, Object, ObjectId, SegmentId, Window, wire};
 use xorcast_net::{CallError, Class};
 use xorcast_vault::Unread;
@@ -30,19 +30,38 @@ struct Answered {
     at: Instant,
 }
 
+/// Who asks, and when their client was last known to wait.
+#[derive(Clone, Copy)]
+struct Operator<'a> {
+    name: &'a str,
+    asked_at: Position,
+}
+
+impl Operator<'_> {
+    /// A leader that has been cut off has the worst view of all, and cannot commit this.
+    async fn propose(self, lead: &Leadership, step: Command) -> Result<()> {
+        let step = step.asked_at(self.asked_at, lead.state(|state| state.rules())).unwrap_or(step);
+        Ok(lead.propose(step).await.map(drop)?)
+    }
+}
+
 /// A client asks through several boxes at once. Each must get the counts of what was done, and not those of a repeat.
 pub(crate) fn serve(node: &Node) {
     let (own, last) = (node.clone(), Arc::new(Mutex::new(None::<Answered>)));
     node.link.serve(WRITE_OFF, move |_, request| {
         let (node, last, asked_at) = (own.clone(), last.clone(), Instant::now());
         async move {
+            let Ok(((who, order), rest)) = wire::decode_front::<(String, _)>(&request) else { return Bytes::new() };
+            // A box of 0.8.0 sends none.
+            let position = wire::decode(rest).ok().flatten().unwrap_or(Position::MAX);
+            let request = request.slice(..request.len() - rest.len());
             let (worker, mut last) = (node.clone(), last.lock_owned().await);
             if let Some(same) = last.as_ref().filter(|it| it.request == request && it.at > asked_at) {
                 return same.answer.clone();
             }
             let work = async move {
-                let (who, order): (String, _) = wire::decode(&request).map_err(Error::invalid)?;
-                let answer = wire::encode(&worker.write_off_as_leader(&who, order).await);
+                let who = Operator { name: &who, asked_at: position };
+                let answer = wire::encode(&worker.write_off_as_leader(who, order).await);
                 *last = Some(Answered { request, answer: answer.clone(), at: Instant::now() });
                 Ok(answer)
             };
@@ -56,7 +75,8 @@ impl Node {
         // This waits out an election, or says who is away.
         self.catalog.position(self.deadline()).await?;
         let leader = self.catalog.leader().borrow().unwrap_or(self.link.id());
-        let answer = self.link.call(leader, WRITE_OFF, Class::Control, wire::encode(&(who, request))).await;
+        let request = wire::encode(&(who, request, Asker::current().map(Asker::position)));
+        let answer = self.link.call(leader, WRITE_OFF, Class::Control, request).await;
         let answer = answer.map_err(|error| match error {
             // Its boxes cannot be asked to read a file, so nothing would show that one is lost.
             CallError::NotServed if !self.catalog.rules().has(Rule::WholeWithdrawals) => Error::new(
@@ -68,7 +88,7 @@ impl Node {
         wire::decode(&answer).map_err(Error::unavailable)?
     }
 
-    async fn write_off_as_leader(&self, who: &str, request: api::WriteOff) -> Result<api::WrittenOff> {
+    async fn write_off_as_leader(&self, who: Operator<'_>, request: api::WriteOff) -> Result<api::WrittenOff> {
         let lead = self.catalog.leading().ok_or_else(|| Error::unavailable("the leader has changed"))?;
         let (end, table) = (Instant::now() + WORKING_TIME, self.table(&request.table).await?);
         if table.is_lookup {
@@ -104,7 +124,7 @@ impl Node {
     async fn write_off_window(
         &self,
         lead: &Leadership,
-        who: &str,
+        who: Operator<'_>,
         request: &api::WriteOff,
         window: Window,
         is_closed: bool,
@@ -119,7 +139,7 @@ impl Node {
         let mut others = BTreeSet::from_iter(manifests.iter().flat_map(|it| it.segments.clone()).filter(is_other));
         for manifest in Vec::from_iter(manifests.iter().filter(|it| !it.segments.iter().all(is_other))) {
             let is_meant = manifest.segments.contains(&segment) || kept_on(&grid, segment, &manifest.stored.object) > 0;
-            match rescue_or_give_up(self, lead, manifest, request.accept_loss && is_meant, who).await? {
+            match rescue_or_give_up(self, lead, manifest, request.accept_loss && is_meant, who.name).await? {
                 Rescue::Readable => {}
                 Rescue::OutOfReach if !is_meant => others.extend(&manifest.segments),
                 Rescue::OutOfReach => {
@@ -171,15 +191,14 @@ impl Node {
         answer.windows.push(window.to_string());
         for segment in origins {
             let intake =
-                Intake::WriteOff { segment, windows: [window].into(), lost: lost.clone(), by: self.stamp(who) };
-            // A leader that has been cut off has the worst view of all, and cannot commit this.
-            lead.propose(input::Command::Intake { table: table.clone(), intake }.into()).await?;
+                Intake::WriteOff { segment, windows: [window].into(), lost: lost.clone(), by: self.stamp(who.name) };
+            who.propose(lead, input::Command::Intake { table: table.clone(), intake }.into()).await?;
         }
         Ok(())
     }
 
     /// Gives the number of outputs and volumes.
-    async fn write_off_results(&self, lead: &Leadership, who: &str, request: &api::WriteOff) -> Result<u64> {
+    async fn write_off_results(&self, lead: &Leadership, who: Operator<'_>, request: &api::WriteOff) -> Result<u64> {
         let (grid, segment, table) = (self.link.grid(), SegmentId(request.segment), request.table.clone());
         let results = lead.study(move |state| {
             let written_off = state.written_off_results();
@@ -190,15 +209,15 @@ impl Node {
         let results = results.await;
         let lost = given_up(&self.vault.unreadable(results.iter().map(|(_, object)| object).collect()).await?, request);
         if !lost.is_empty() {
-            lead.propose(lead.state(|state| state.writing_off_results(&lost, self.stamp(who)))).await?;
+            who.propose(lead, lead.state(|state| state.writing_off_results(&lost, self.stamp(who.name)))).await?;
         }
         Ok(BTreeSet::from_iter(results.iter().filter(|it| lost.contains(&it.1.id)).map(|it| &it.0)).len() as u64)
     }
 
-    async fn give_up_receipts(&self, who: &str, table: &str, node: NodeId, window: Window) -> Result<()> {
-        let (before, by) = (input::window_after(window, 1), self.stamp(who));
+    async fn give_up_receipts(&self, who: Operator<'_>, table: &str, node: NodeId, window: Window) -> Result<()> {
+        let (before, by) = (input::window_after(window, 1), self.stamp(who.name));
         let lost = Intake::DeclareLost { whom: Whom::Box(node), window: Some(window), before, by };
-        match self.ingester().take_in(table, lost).await {
+        match Asker::new(Some(who.asked_at)).serve(self.ingester().take_in(table, lost)).await {
             // It was only the route of an `@NAME`, which may still deliver through another box.
             Err(xorcast_ingest::Error::Refused(Refusal::Input(input::Refusal::NotFeeding { .. }))) => Ok(()),
             outcome => Ok(outcome.map(drop)?),

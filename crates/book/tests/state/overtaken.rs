@@ -90,16 +90,42 @@ fn two_requests_that_make_the_same_table_at_once_both_succeed() {
     assert_eq!([request.clone(), request].map(|it| state.apply(it)), [Ok(Applied::Changed), Ok(Applied::Unchanged)]);
 }
 
-/// Only one gets through in each round trip to the log, so many clients run out of patience.
 #[test]
-fn known_issue_requests_about_different_files_of_a_table_overtake_each_other() {
-    let mut state = after([add(file(0, 1)), add(file(1, 1))]);
+fn requests_of_one_kind_pass_each_other_but_neither_their_own_copies_nor_another_kind() {
+    let (by, whom) = (Stamp::default, |node| Whom::Box(NodeId(node)));
+    let kinds: [&dyn Fn(u16) -> Intake; 4] = [
+        &|it| Intake::Withdraw { whom: whom(it), window: WINDOW, file: "1.csv".into(), by: by() },
+        &|it| Intake::DeclareLost { whom: whom(it), window: None, before: nth(2), by: by() },
+        &|it| Intake::StartFeeding { source: Source::new(NodeId(it), Source::SPOOL), by: by() },
+        &|it| Intake::StopFeeding { whom: whom(it), by: by() },
+    ];
+    for (kind, other) in kinds.iter().zip(kinds.iter().cycle().skip(1)) {
+        let mut state = after([0, 1, 2].map(|it| add(file(it, 1))));
+        let (handed_out, rules) = (state.position(), state.rules());
+        let mut ask = |deed| state.apply(intake(deed).asked_at(handed_out, rules).unwrap()).map(drop);
+        let verdicts = [kind(0), kind(1), kind(0), other(2)].map(&mut ask);
+        assert_eq!(verdicts, [Ok(()), Ok(()), Err(Refusal::Overtaken), Err(Refusal::Overtaken)], "{:?}", kind(0));
+    }
+}
+
+#[test]
+fn a_request_for_a_table_that_exists_holds_up_only_what_could_drop_or_change_that() {
+    let mut state = after([create("new", false)]);
     let (handed_out, rules) = (state.position(), state.rules());
-    let withdraw = |node| {
-        let (whom, file) = (Whom::Box(NodeId(node)), "1.csv".into());
-        intake(Intake::Withdraw { whom, window: WINDOW, file, by: Stamp::default() }).asked_at(handed_out, rules)
-    };
-    assert_eq!([0, 1].map(|it| state.apply(withdraw(it).unwrap())), [Ok(Applied::Changed), Err(Refusal::Overtaken)]);
+    let mut ask = |change: Command| state.apply(change.asked_at(handed_out, rules).unwrap()).map(drop);
+    let (intake, by) = (Intake::VouchForSpan { span: nth(0)..nth(1), by: Stamp::default() }, Stamp::default());
+    let vouch = InputCommand::Intake { table: "new".into(), intake }.into();
+    let drop = InputCommand::DropTable { name: "new".into(), id: handed_out, by }.into();
+    assert_eq!([create("new", false), vouch, drop].map(&mut ask), [Ok(()), Ok(()), Err(Refusal::Overtaken)]);
+}
+
+#[test]
+fn many_clients_submit_one_job_at_once_but_no_stale_copy_starts_it_again() {
+    let mut state = after([add(file(0, 1))]);
+    let request = Command::Submit(submission("j")).asked_at(state.position(), state.rules()).unwrap();
+    (0..3).for_each(|_| assert!(job(&mut state, request.clone()).is_running()));
+    apply(&mut state, [cancel()]);
+    assert_eq!(state.apply(request), Err(Refusal::Overtaken));
 }
 
 #[test]

@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use reqwest::Method;
+use xorcast_node::Error;
 use xorcast_node::api::{Acknowledged, Ingest, SendReceipt, Upload};
 use xorcast_node::http::INBOX_FOLDER;
-use xorcast_node::{Error, Refusal};
 
-use super::{Client, PATIENCE, in_order, json};
+use super::{Client, TURN_WAIT_MAX, in_order, is_overtaken, json};
 use crate::cluster::NodeState;
 use crate::exit::bad_file;
 use crate::host::now_unix_ms;
@@ -25,16 +25,14 @@ impl Client {
             let files = stream::iter(files).then(|file| self.hand_over(&node, file)).try_collect().await?;
             let request = Ingest { files, ..request.clone() };
             let post = || self.request(&node, Method::POST, "/v1/ingest").json(&request);
-            // It may be a lookup table's new version. Merges wait for each other on the box.
-            let may_replace = request.window.is_none() && request.merge_on.is_none();
-            let answer = if may_replace { in_order(post).await } else { json(post()).await };
+            // It may be a lookup table's new version.
+            let answer = if request.window.is_none() { in_order(post).await } else { json(post()).await };
             anyhow::Ok(answer.map_err(|miss| miss.into_error(&node))?)
         };
         // A try uses its uploads up, so one that is overtaken begins with them.
         let deliver = async {
             let (mut outcome, since) = (attempt().await, Instant::now());
-            let is_overtaken = |error: &anyhow::Error| error.to_string().ends_with(&Refusal::Overtaken.to_string());
-            while outcome.as_ref().is_err_and(is_overtaken) && since.elapsed() < PATIENCE {
+            while outcome.as_ref().is_err_and(is_overtaken) && since.elapsed() < TURN_WAIT_MAX {
                 outcome = attempt().await;
             }
             outcome

@@ -24,7 +24,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep_until, timeout};
 use xorcast_node::http::{POSITION_HEADER, POSITION_WANTED, Role};
-use xorcast_node::{Error, ErrorKind};
+use xorcast_node::{Error, ErrorKind, Refusal};
 
 pub use self::backup::BackupClient;
 pub use self::fetch::Report;
@@ -44,10 +44,15 @@ const ANSWER_WAIT_MAX: Duration = Duration::from_secs(20);
 const ONE_BOX_WAIT_MAX: Duration = Duration::from_secs(5);
 /// How long to go on when no box can answer.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// How long a change waits for its turn, while the log carries out others, or a copy of this one.
+const TURN_WAIT_MAX: Duration = Duration::from_secs(120);
 
 const DOWNLOAD_WAIT_MAX: Duration = Duration::from_secs(240);
 /// Between two pieces of an answer. One that moves may take any time.
 const STILLNESS_MAX: Duration = Duration::from_secs(20);
+
+const OVERTAKEN_TO_THE_END: &str = "other requests, or slow copies of this one, kept coming in between";
+const OUTCOME_UNKNOWN: &str = "The change may have been made, and it is safe to ask again";
 
 pub struct Client {
     http: reqwest::Client,
@@ -62,6 +67,12 @@ enum Miss {
     Refused,
     Silent(String),
     Said(Error),
+}
+
+/// Why no box gave the answer that was wanted.
+enum Unanswered {
+    Refused(Error),
+    TimedOut(Error),
 }
 
 impl Client {
@@ -105,7 +116,15 @@ impl Client {
 
     /// For a change. No copy of it takes effect after a later one.
     pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, Error> {
-        self.any_box(PATIENCE, async |node| in_order(|| self.request(node, Method::POST, path).json(body)).await).await
+        self.change(async |node| in_order(|| self.request(node, Method::POST, path).json(body)).await).await
+    }
+
+    /// Any copy may be the one that has overtaken the others, so none is dropped for being slow.
+    async fn change<T>(&self, ask: impl AsyncFn(&NodeState) -> Result<T, Miss>) -> Result<T, Error> {
+        self.first_answer(PATIENCE, TURN_WAIT_MAX, ask).await.map_err(|failure| match failure {
+            Unanswered::Refused(error) => error,
+            Unanswered::TimedOut(error) => Error::unavailable(format!("{error}. {OUTCOME_UNKNOWN}")),
+        })
     }
 
     /// For a request that can undo nothing, or that must work without a log.
@@ -167,8 +186,18 @@ impl Client {
         patience: Duration,
         ask: impl AsyncFn(&NodeState) -> Result<T, Miss>,
     ) -> Result<T, Error> {
-        let nodes = self.nodes.lock().clone();
-        let give_up = Instant::now() + patience;
+        let answer = self.first_answer(patience, ANSWER_WAIT_MAX, ask).await;
+        answer.map_err(|(Unanswered::Refused(error) | Unanswered::TimedOut(error))| error)
+    }
+
+    async fn first_answer<T>(
+        &self,
+        patience: Duration,
+        copy_wait_max: Duration,
+        ask: impl AsyncFn(&NodeState) -> Result<T, Miss>,
+    ) -> Result<T, Unanswered> {
+        let (nodes, began) = (self.nodes.lock().clone(), Instant::now());
+        let mut give_up = began + patience;
         let (mut asked, mut is_asked) = (FuturesUnordered::new(), vec![false; nodes.len()]);
         let (mut turns, mut next_turn) = ((0..nodes.len()).cycle(), Instant::now());
         let (mut refusals_in_a_row, mut was_unauthorized, mut reason) = (0, false, None);
@@ -177,7 +206,7 @@ impl Client {
                 () = sleep_until(give_up) => break,
                 () = sleep_until(next_turn), if asked.len() < ASKED_AT_ONCE_MAX.min(nodes.len()) => {
                     let turn = turns.find(|&turn| !is_asked[turn]).expect("fewer are being asked than there are");
-                    let answer = in_time(ANSWER_WAIT_MAX, ask(&nodes[turn]));
+                    let answer = in_time(copy_wait_max, ask(&nodes[turn]));
                     asked.push(async move { (turn, answer.await) });
                     is_asked[turn] = true;
                     next_turn = Instant::now() + HEDGE_DELAY;
@@ -193,13 +222,20 @@ impl Client {
                         Err(Miss::Said(error)) if error.kind == ErrorKind::Unauthorized && !was_unauthorized => {
                             (was_unauthorized, next_turn) = (true, Instant::now());
                         }
-                        Err(Miss::Said(error)) if error.kind != ErrorKind::Unavailable => return Err(error),
+                        Err(Miss::Said(error)) if error.kind != ErrorKind::Unavailable => {
+                            return Err(Unanswered::Refused(error));
+                        }
+                        // The log is at work. That this copy did nothing says nothing of the others.
+                        Err(Miss::Said(error)) if is_overtaken(&error) => {
+                            give_up = give_up.max((Instant::now() + patience).min(began + TURN_WAIT_MAX));
+                            (refusals_in_a_row, reason) = (0, Some(Error::unavailable(OVERTAKEN_TO_THE_END)));
+                        }
                         Err(Miss::Refused) => {
                             refusals_in_a_row += 1;
                             if refusals_in_a_row < nodes.len() {
                                 next_turn = Instant::now();
                             } else if asked.is_empty() && reason.is_none() && patience <= PATIENCE {
-                                return Err(Error::unavailable("no box is running: is the cluster up?"));
+                                return Err(Unanswered::Refused(Error::unavailable("no box is running: is the cluster up?")));
                             }
                         }
                         Err(miss) => {
@@ -213,7 +249,8 @@ impl Client {
             }
         }
         let reason = reason.map_or(String::new(), |reason| format!(": {reason}"));
-        Err(Error::unavailable(format!("no box could answer within {} s{reason}", patience.as_secs())))
+        let waited_s = (give_up - began).as_secs();
+        Err(Unanswered::TimedOut(Error::unavailable(format!("no box could answer within {waited_s} s{reason}"))))
     }
 
     /// Asks this box first from now on.
@@ -267,6 +304,10 @@ async fn in_order<T: DeserializeOwned>(request: impl Fn() -> RequestBuilder) -> 
     }
 }
 
+fn is_overtaken(error: &impl ToString) -> bool {
+    error.to_string().ends_with(&Refusal::Overtaken.to_string())
+}
+
 impl From<reqwest::Error> for Miss {
     fn from(error: reqwest::Error) -> Self {
         let error = anyhow::Error::from(error);
@@ -301,9 +342,45 @@ impl Miss {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use futures::stream;
 
     use super::*;
+
+    /// Each copy gets its number, in the order of asking.
+    async fn change(copy: impl AsyncFn(usize) -> Result<(), Miss>) -> Result<(), Error> {
+        let node = |it| {
+            let node =
+                serde_json::json!({"name": format!("n{it}"), "segment": 0, "api": "", "data_dir": "", "spool_dir": ""});
+            serde_json::from_value(node).unwrap()
+        };
+        let nodes = Mutex::new(Vec::from_iter((0..4).map(node)));
+        let (client, copies) =
+            (Client { http: tls::client().build().unwrap(), token: String::new(), nodes }, Cell::new(0));
+        client.change(async |_| copy(copies.replace(copies.get() + 1)).await).await
+    }
+
+    fn overtaken() -> Result<(), Miss> {
+        Err(Miss::Said(Refusal::Overtaken.into()))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_change_waits_for_the_slow_copy_that_has_overtaken_the_others() {
+        let slow = async |copy| {
+            tokio::time::sleep(PATIENCE * if copy == 0 { 2 } else { 0 }).await;
+            if copy == 0 { Ok(()) } else { overtaken() }
+        };
+        change(slow).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_change_that_never_gets_its_turn_ends_and_does_not_say_that_it_did_nothing() {
+        let began = Instant::now();
+        let words = change(async |_| overtaken()).await.unwrap_err().to_string();
+        assert!(words.contains("may have been made") && !words.contains("did nothing"), "{words}");
+        assert_eq!(began.elapsed(), TURN_WAIT_MAX);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn an_answer_takes_any_time_for_as_long_as_it_moves() {

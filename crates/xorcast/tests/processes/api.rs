@@ -46,6 +46,8 @@ fn sent_by(site: &Site, words: &str) -> Vec<Vec<u8>> {
     let (address, sent) = (address_of_first_box(site), Arc::new(Mutex::new(Vec::new())));
     state["nodes"].as_array_mut().unwrap().truncate(1);
     state["nodes"][0]["api"] = format!("http://{}", listener.local_addr().unwrap()).into();
+    // So that files are uploaded, as to a box on another machine.
+    state["nodes"][0]["process"].take();
     std::fs::create_dir_all(site.path("far")).unwrap();
     site.write("far/cluster.json", &state.to_string());
     site.write("far/admin.token", &site.read("c/admin.token"));
@@ -69,6 +71,14 @@ fn sent_by(site: &Site, words: &str) -> Vec<Vec<u8>> {
     sent.lock().clone()
 }
 
+fn send_again(site: &Site, connections: Vec<Vec<u8>>) {
+    for requests in connections {
+        let mut late = TcpStream::connect(address_of_first_box(site)).unwrap();
+        late.write_all(&[&requests, &b"GET /health HTTP/1.1\r\nconnection: close\r\n\r\n"[..]].concat()).unwrap();
+        assert!(std::io::read_to_string(late).unwrap().ends_with("up\n"));
+    }
+}
+
 fn address_of_first_box(site: &Site) -> String {
     site.node(0)["api"].as_str().unwrap().replace("http://", "")
 }
@@ -82,13 +92,23 @@ async fn a_copy_of_a_command_that_a_box_gets_late_undoes_no_later_command() {
     let correction = json!({ "table": "t", "retention_s": 200_000 });
     assert_eq!(admin.call(Method::POST, "/v1/table/retention", correction).await.0, StatusCode::OK);
     site.ok("schedule remove --cluster c --name s");
-    for requests in stale {
-        let mut late = TcpStream::connect(address_of_first_box(&site)).unwrap();
-        late.write_all(&[&requests, &b"GET /health HTTP/1.1\r\nconnection: close\r\n\r\n"[..]].concat()).unwrap();
-        assert!(std::io::read_to_string(late).unwrap().ends_with("up\n"));
-    }
+    send_again(&site, stale);
     assert!(admin.call(Method::GET, "/v1/tables", "").await.1.contains(r#""retention_s":200000"#));
     assert_eq!(admin.call(Method::GET, "/v1/schedules", "").await.1, "[]");
+}
+
+#[test]
+fn a_copy_of_a_merge_that_a_box_gets_late_undoes_no_later_merge() {
+    let site = Site::with_small_table();
+    site.write("l.sql", "CREATE TABLE l (k VARCHAR, v BIGINT) WITH (lookup = true)");
+    site.ok("table create --cluster c --schema l.sql");
+    site.ok("ingest --cluster c --node n000 --table l a.csv");
+    site.write("old.csv", "k,v\nx,7\n");
+    site.write("new.csv", "k,v\nx,8\n");
+    let stale = sent_by(&site, "ingest --node n000 --table l --merge-on k old.csv");
+    site.ok("ingest --cluster c --node n000 --table l --merge-on k new.csv");
+    send_again(&site, stale);
+    assert_eq!(site.sql("", "SELECT v FROM l WHERE k = 'x'"), "v\n8\n");
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Intake, Stamp, Whom, input};
+use xorcast_catalog::{Asker, Intake, Stamp, Whom, input};
 use xorcast_model::NodeId;
 use xorcast_net::Class;
 use xorcast_node::api::WriteOff;
@@ -59,6 +59,22 @@ async fn a_write_off_that_comes_through_several_boxes_gives_each_the_counts() {
         node.write_off("test", write_off(0, true)).await.unwrap().files
     });
     assert_eq!(futures::future::join_all(asks).await, [1; 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_off_whose_client_has_gone_does_nothing_after_a_later_request() {
+    let cluster = Cluster::of(3, 5, S).await;
+    let object = cluster.nodes[14].vault.put(super::chunks(), Purpose::Input { window: WINDOW }).await.unwrap();
+    cluster.list("a", &object).await.unwrap();
+    (10..15).for_each(|node| cluster.kill(node));
+    sleep(Duration::from_secs(8)).await;
+    let (node, deadline) = (&cluster.nodes[0], Instant::now() + MINUTE);
+    let stale = Asker::new(Some(node.catalog.position(deadline).await.unwrap()));
+    let later = input::Command::SetRetention { table: "t".into(), retention_s: None, by: Stamp::default() };
+    Asker::new(None).serve(node.catalog.propose(later.into(), deadline)).await.unwrap();
+    let refusal = stale.serve(node.write_off("test", write_off(0, true))).await.unwrap_err();
+    assert!(refusal.to_string().contains("came in between"), "{refusal}");
+    assert_eq!(node.write_off("test", write_off(0, true)).await.unwrap().files, 1);
 }
 
 #[tokio::test(start_paused = true)]
