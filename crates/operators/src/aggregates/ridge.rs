@@ -15,6 +15,9 @@ use super::fold::{Fold, damaged_state, from_bytes, to_bytes};
 
 /// The work for a row, and a group's memory, grow with their square.
 const INPUTS_MAX: usize = 32;
+/// A group keeps its rows until it has so many for each term. Its sums then take about three times what they did, so no
+/// group's state is far larger than its input, and what bounds batches and spills groups holds for it too.
+const KEPT_ROWS_PER_TERM: usize = 2;
 /// An input has no say of its own if the earlier ones explain all but this share of its variance.
 const OWN_SHARE_MIN: f64 = 1e-12;
 /// An input is constant if its spread is within this share of its mean, as that of rounding is.
@@ -31,7 +34,7 @@ pub struct Rows {
     penalty: ScalarBuffer<f64>,
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Products {
     /// The number of inputs, and the penalty.
     shape: Option<(usize, f64)>,
@@ -39,6 +42,8 @@ pub struct Products {
     has_non_finite: bool,
     /// For each pair of 1, the inputs and y, as [`pair`] numbers them.
     sums: Vec<Limbs>,
+    /// Until there are sums: the inputs and y of each row.
+    rows: Vec<f64>,
 }
 
 struct Fit {
@@ -56,10 +61,23 @@ impl Products {
     /// Whether rows of this shape can join those that it has.
     fn takes(&mut self, shape: (usize, f64)) -> bool {
         self.has_other_shapes |= *self.shape.get_or_insert(shape) != shape;
-        if !self.has_other_shapes {
-            self.sums.resize_with(pair(shape.0 + 2, 0), Limbs::default);
-        }
         !self.has_other_shapes
+    }
+
+    /// `row` has finite inputs and y.
+    fn add(&mut self, row: &[f64]) {
+        if self.sums.is_empty() && self.rows.len() < KEPT_ROWS_PER_TERM * row.len() * row.len() {
+            return self.rows.extend_from_slice(row);
+        }
+        self.begin_sums(row.len());
+        add_products(&mut self.sums, row);
+    }
+
+    fn begin_sums(&mut self, width: usize) {
+        if self.sums.is_empty() {
+            self.sums.resize_with(pair(width + 1, 0), Limbs::default);
+            std::mem::take(&mut self.rows).chunks(width).for_each(|row| add_products(&mut self.sums, row));
+        }
     }
 
     fn fit(&self) -> Result<Option<Fit>> {
@@ -70,6 +88,11 @@ impl Products {
         let unknown = Some(Fit { weights: vec![f64::NAN; inputs], intercept: f64::NAN, error: f64::NAN });
         if self.has_non_finite {
             return Ok(unknown);
+        }
+        if self.sums.is_empty() {
+            let mut summed = self.clone();
+            summed.begin_sums(inputs + 1);
+            return summed.fit();
         }
         // Variables count from 0, and y is the last.
         let sum = |row: usize, column: usize| self.sums[pair(row, column)].value();
@@ -88,6 +111,16 @@ impl Products {
         let intercept = weights.iter().zip(&means).fold(means[inputs], |rest, (weight, mean)| rest - weight * mean);
         let error = variance_of_misses(&exact, &weights).over(&count_squared).sqrt();
         Ok(Some(Fit { weights, intercept, error }))
+    }
+}
+
+fn add_products(sums: &mut [Limbs], row: &[f64]) {
+    let mut terms = [split_float(1.0); INPUTS_MAX + 2];
+    terms[1..].iter_mut().zip(row).for_each(|(term, &value)| *term = split_float(value));
+    for (index, a) in terms[..=row.len()].iter().enumerate() {
+        for (sum, b) in sums[pair(index, 0)..].iter_mut().zip(&terms[..=index]) {
+            sum.add_wide(i128::from(a.0) * i128::from(b.0), a.1 + b.1);
+        }
     }
 }
 
@@ -147,23 +180,18 @@ impl Fold for Ridge {
 
     fn add(&self, products: &mut Products, Rows { y, inputs, penalty }: &Rows, rows: Range<usize>) {
         let (items, ends) = (inputs.values().as_primitive::<Float64Type>(), inputs.value_offsets());
-        let mut terms = Vec::new();
+        let mut values = Vec::new();
         for row in rows {
             let own = ends[row] as usize..ends[row + 1] as usize;
             if own.clone().any(|it| items.is_null(it)) || !products.takes((own.len(), penalty[row] + 0.0)) {
                 continue;
             }
-            let values = [1.0].into_iter().chain(items.values()[own].iter().copied()).chain([y[row]]);
-            if !values.clone().all(f64::is_finite) {
+            values.clear();
+            values.extend(items.values()[own].iter().chain([&y[row]]));
+            if values.iter().copied().all(f64::is_finite) {
+                products.add(&values);
+            } else {
                 products.has_non_finite = true;
-                continue;
-            }
-            terms.clear();
-            terms.extend(values.map(split_float));
-            for (index, a) in terms.iter().enumerate() {
-                for (sum, b) in products.sums[pair(index, 0)..].iter_mut().zip(&terms[..=index]) {
-                    sum.add_wide(i128::from(a.0) * i128::from(b.0), a.1 + b.1);
-                }
             }
         }
     }
@@ -174,12 +202,20 @@ impl Fold for Ridge {
 
     fn merge(&self, products: &mut Products, encoded: &[u8]) -> Result<()> {
         let other: Products = from_bytes(encoded)?;
-        if other.shape.is_some_and(|it| it.0 > INPUTS_MAX) || !other.sums.iter().all(Limbs::is_plausible) {
+        let inputs = other.shape.map_or(0, |it| it.0);
+        if inputs > INPUTS_MAX
+            || !other.rows.len().is_multiple_of(inputs + 1)
+            || !other.sums.iter().all(Limbs::is_plausible)
+        {
             return Err(damaged_state());
         }
         products.has_other_shapes |= other.has_other_shapes;
         products.has_non_finite |= other.has_non_finite;
         if other.shape.is_some_and(|shape| products.takes(shape)) {
+            other.rows.chunks(inputs + 1).for_each(|row| products.add(row));
+            if !other.sums.is_empty() {
+                products.begin_sums(inputs + 1);
+            }
             products.sums.iter_mut().zip(&other.sums).for_each(|(sum, other)| sum.merge(other));
         }
         Ok(())
@@ -199,6 +235,7 @@ impl Fold for Ridge {
     }
 
     fn heap_bytes(&self, products: &Products) -> usize {
-        products.sums.iter().map(|it| size_of::<Limbs>() + it.heap_bytes()).sum()
+        let sums = products.sums.iter().map(|it| size_of::<Limbs>() + it.heap_bytes());
+        products.rows.capacity() * size_of::<f64>() + sums.sum::<usize>()
     }
 }

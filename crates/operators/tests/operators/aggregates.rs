@@ -223,4 +223,8 @@ async fn a_ridge_has_the_same_bits_however_its_rows_are_split() {
     assert!(one_row(&rows, "regr_ridge(x, [i, g, x * id], 0.01)").await.starts_with("{weights"));
     let gap = "abs(regr_ridge(x, [i], 0)['intercept'] / regr_intercept(x, i) - 1) < 1e-9";
     assert_eq!(one_row(&rows, gap).await, "true");
+    // Some parts still have their rows, and others sums.
+    for count in 8..40 {
+        assert_eq!(one_row(&random_rows(count, count as usize), gap).await, "true", "{count}");
+    }
 }
