@@ -363,3 +363,24 @@ fn a_delimiter_at_the_end_of_each_line_hides_no_decimal_comma() {
     assert_refused(TABLE, "meter_id,kw,\nA,1,5,\nA,2,5,\n", "needs quotes");
     assert_eq!(read(TABLE, "meter_id,kw,\nA,1,a note\nB,2,\n").as_deref(), Ok("A,1.000\nB,2.000\n"));
 }
+
+#[test]
+fn a_batch_is_bounded_by_the_cells_that_it_makes_and_not_by_its_text() {
+    let names = Vec::from_iter((0..900).map(|it| format!("c{it}")));
+    let columns = format!("meter_id VARCHAR, kw DECIMAL(9, 3), {} VARCHAR", names.join(" VARCHAR, "));
+    let padded = Table::parse(&format!("CREATE TABLE t ({columns}) WITH (short_rows = 'pad')")).unwrap();
+    let widen = |table: Table, name: &String| {
+        let statement = format!("ALTER TABLE t ADD COLUMN {name} VARCHAR");
+        xorcast_table::Alteration::parse(&statement).unwrap().apply(&table).unwrap()
+    };
+    let widened = names[..200].iter().fold(Table::parse(&format!("CREATE TABLE t {TABLE}")).unwrap(), widen);
+    for (table, header) in [(padded, format!("meter_id,kw,{}", names.join(","))), (widened, "meter_id,kw".into())] {
+        let (file, rows, mut read) = (tempfile::NamedTempFile::new().unwrap(), many_rows(30_000), Vec::new());
+        std::fs::write(&file, format!("{header}\n{rows}")).unwrap();
+        for batch in table.read(file.path(), "in").unwrap().map(Result::unwrap) {
+            assert!(batch.num_rows() * batch.num_columns() < 1 << 20, "{} rows", batch.num_rows());
+            xorcast_table::write_csv_rows(&batch.project(&[0, 1]).unwrap(), &mut read).unwrap();
+        }
+        assert!(read == rows.as_bytes());
+    }
+}

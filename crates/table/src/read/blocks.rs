@@ -6,7 +6,7 @@ use super::{Fault, check_size};
 use crate::limits::ROW_BYTES_MAX;
 
 /// A block, its cells and its columns fit a small core's cache together.
-const BLOCK_BYTES: usize = 256 << 10;
+pub const BLOCK_BYTES: usize = 256 << 10;
 /// Held back until more follows, so that a file's last row is always judged beside the rows before it.
 const TAIL_BYTES: usize = 4 << 10;
 
@@ -41,6 +41,11 @@ impl Text {
     /// What may be parsed now.
     pub fn ready(&self) -> &[u8] {
         &self.bytes[..self.bytes.len().saturating_sub(if self.is_all_read { 0 } else { TAIL_BYTES })]
+    }
+
+    /// No batch may begin here, since the file's last rows are judged together.
+    pub fn is_in_tail(&self, offset: u32) -> bool {
+        offset as usize + TAIL_BYTES > self.bytes.len()
     }
 
     pub fn read_block(&mut self) -> Result<(), Fault> {

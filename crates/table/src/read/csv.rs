@@ -13,7 +13,7 @@ use arrow::array::RecordBatch;
 
 use super::assemble::{self, Assembler, BadValue};
 use super::bad_rows::{self, BadRows, Sifted};
-use super::blocks::Text;
+use super::blocks::{BLOCK_BYTES, Text};
 use super::column::{BadCell, Cells, Column, Converted, Quoting};
 use super::header::{self, Header};
 use super::number::{self, Numbers};
@@ -27,6 +27,9 @@ use super::{Fault, advice};
 use crate::limits::FOOTER_LINES_MAX;
 use crate::options::{Headless, Options};
 use crate::{Table, excerpt};
+
+/// A block whose rows have all their cells has half as many. Padding and omitted columns take no text.
+const BATCH_CELLS_MAX: usize = 2 * BLOCK_BYTES;
 
 type CellSink<'a> = &'a mut dyn FnMut(&[u8]);
 
@@ -51,6 +54,14 @@ pub struct CsvFile {
     pub open_last_line: Option<String>,
     /// What to tell the sender, if lines above the header were skipped that have the cells of a row.
     pub doubtful_titles: Option<String>,
+}
+
+struct FoundRows {
+    /// The bytes that they took.
+    used: usize,
+    /// The block has further rows, for the next batch.
+    is_full: bool,
+    misfit: Option<Fault>,
 }
 
 impl CsvFile {
@@ -121,7 +132,7 @@ impl CsvFile {
     ) -> Result<Option<RecordBatch>, Fault> {
         loop {
             let has_had_rows = self.sieve.row_width().is_some();
-            let (used, misfit) = self.find_rows();
+            let FoundRows { used, is_full, misfit } = self.find_rows();
             if !has_had_rows && !self.cells.is_empty() {
                 self.check_row_names()?;
             }
@@ -143,7 +154,9 @@ impl CsvFile {
                 self.cells.iter().for_each(|cell| see(cell.of(&self.text.bytes)));
             }
             self.text.discard(used)?;
-            if !self.text.is_all_read {
+            if is_full {
+                return Ok(Some(batch));
+            } else if !self.text.is_all_read {
                 self.text.read_block()?;
             } else if !self.text.bytes.is_empty() {
                 return Err(Fault::at(self.text.line_at(0), "a quote is never closed; the file may be cut short"));
@@ -192,16 +205,25 @@ impl CsvFile {
         Span { start: self.cells[row * width].start, end: self.cells[(row + 1) * width - 1].end }.of(&self.text.bytes)
     }
 
-    /// Fills `cells` with whole rows, up to the first line that does not fit. Returns the bytes that they took.
-    fn find_rows(&mut self) -> (usize, Option<Fault>) {
+    /// Fills `cells` with whole rows, up to the first line that does not fit.
+    fn find_rows(&mut self) -> FoundRows {
         let (text, header) = (self.text.ready(), &self.header);
-        let mut stop = None;
+        let (mut stop, mut is_full) = (None, false);
+        let cells_max = BATCH_CELLS_MAX / header.keys.len().max(header.origins.len()) * header.keys.len();
+        let cells_max = cells_max.max(header.keys.len());
         self.cells.clear();
         // The last block may have ended between the two bytes of a line end.
         let start = usize::from(text.starts_with(b"\n"));
         let plain = self.sieve.plain_rows(header.delimiter);
         let start = plain.map_or(start, |plain| plain.scan(text, start, &mut self.cells));
+        let start = self.cells.get(cells_max).map_or(start, |cell| cell.start as usize);
+        self.cells.truncate(cells_max);
         let used = rows::scan(text, start, header.delimiter, &mut self.cells, |cells, first| {
+            if first >= cells_max && !self.text.is_in_tail(cells[first].start) {
+                is_full = true;
+                cells.truncate(first);
+                return ControlFlow::Break(());
+            }
             let Err(misfit) = self.sieve.sift(&self.text.bytes, header, cells, first) else {
                 return ControlFlow::Continue(());
             };
@@ -209,7 +231,7 @@ impl CsvFile {
             cells.truncate(first);
             ControlFlow::Break(())
         });
-        let fault = stop.map(|(misfit, first_cell, count)| {
+        let misfit = stop.map(|(misfit, first_cell, count)| {
             let width = header.keys.len();
             let line = header::row_at(&self.text.bytes, first_cell.start as usize, header.delimiter);
             let cure = match line.is_some_and(|it| self.reads_as_row(&it)) {
@@ -233,7 +255,7 @@ impl CsvFile {
             };
             Fault::at(self.text.line_at(first_cell.start), problem)
         });
-        (used, fault)
+        FoundRows { used, is_full, misfit }
     }
 
     fn column<'a>(&'a self, spans: &'a [Span], position: usize) -> Cells<'a> {
