@@ -15,14 +15,12 @@ use crate::pile::Pile;
 use crate::runs::{RUN_ROWS_MAX, Runs, mask};
 use crate::{Damaged, ensure};
 
-/// Rows are sorted this many bytes at a time.
-pub(crate) const SORT_BYTES_MAX: usize = 64 << 20;
+/// Rows are sorted this many bytes at a time, unless memory is scarce.
+pub const SORT_BYTES_MAX: usize = 64 << 20;
 /// Series that pack this well are sorted in half the memory, so twice as many of their rows are taken.
 const PACKED_RATIO_MIN: usize = 3;
 /// Several results are written at once, and their rows come mostly key by key.
 const RESULT_SORT_BYTES_MAX: usize = 8 << 20;
-/// A series that spans two piles pays for its run twice.
-const PILE_BYTES_MAX: usize = 64 << 20;
 /// What a chunk has on average, unless its rows are wide.
 const CHUNK_ROWS: usize = 4_000;
 const CHUNK_BYTES: usize = 32 << 10;
@@ -44,9 +42,13 @@ pub struct ChunkWriter {
 }
 
 impl ChunkWriter {
-    /// For a file. It may hold 128 MiB.
     pub fn new(schema: SchemaRef) -> Self {
-        Self { sort_bytes_max: SORT_BYTES_MAX, pile: Some(Pile::default()), ..Self::for_result(schema) }
+        Self::sorting(schema, SORT_BYTES_MAX)
+    }
+
+    /// For a file. It may hold twice these bytes: one sort, and a pile of earlier ones. The chunks of a larger file depend on them.
+    pub fn sorting(schema: SchemaRef, sort_bytes_max: usize) -> Self {
+        Self { sort_bytes_max, pile: Some(Pile::default()), ..Self::for_result(schema) }
     }
 
     /// For a query's rows. It holds 8 MiB.
@@ -100,12 +102,13 @@ impl ChunkWriter {
                 if is_last || !is_crowded { deal(kinds, &runs, chunks)? } else { pile.add(kinds, &runs)? }
             }
         }
-        if pile.bytes() >= PILE_BYTES_MAX { self.merge(chunks) } else { Ok(()) }
+        // A series that spans two piles pays for its run twice.
+        if pile.bytes() >= self.sort_bytes_max { self.merge(chunks) } else { Ok(()) }
     }
 
     fn merge(&mut self, chunks: Sink<'_>) -> Result<()> {
-        let Self { kinds, pile: Some(pile), .. } = self else { return Ok(()) };
-        pile.drain(kinds, |rows| deal_each(kinds, cut(rows, kinds, None), chunks))
+        let Self { kinds, pile: Some(pile), sort_bytes_max, .. } = self else { return Ok(()) };
+        pile.drain(kinds, *sort_bytes_max, |rows| deal_each(kinds, cut(rows, kinds, None), chunks))
     }
 }
 

@@ -49,7 +49,8 @@ mod templates;
 mod terse;
 
 pub use chunk::{
-    ChunkWriter, HeadColumns, check_widening, count_rows, opened_len, read_chunk, read_chunks, retain_runs,
+    ChunkWriter, HeadColumns, SORT_BYTES_MAX, check_widening, count_rows, opened_len, read_chunk, read_chunks,
+    retain_runs,
 };
 pub use lane::Lane;
 pub use layout::TimeGrain;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use xorcast_model::engine::Result;
 
 use crate::arrays::Rows;
-use crate::chunk::{SORT_BYTES_MAX, chunk_of, read_heads};
+use crate::chunk::{chunk_of, read_heads};
 use crate::cut::cut_intake_by;
 use crate::frame::FRAME_RUNS_MAX;
 use crate::intake::Intake;
@@ -56,14 +56,19 @@ impl Pile {
     }
 
     /// Gives back all the rows. Those of a series come in one call, unless its part is more than one sort takes.
-    pub fn drain(&mut self, kinds: &[Kind], mut sort: impl FnMut(Rows) -> Result<()>) -> Result<()> {
+    pub fn drain(
+        &mut self,
+        kinds: &[Kind],
+        sort_bytes_max: usize,
+        mut sort: impl FnMut(Rows) -> Result<()>,
+    ) -> Result<()> {
         let (mut rows, all) = (Rows::new(kinds.len()), vec![true; kinds.len()]);
         for part in std::mem::take(self).parts {
             for frame in part {
                 let runs = read_heads(kinds, &frame, &all)?;
                 for run in 0..runs.len() {
                     rows.len += runs.decode_many(run..run + 1, &all, &mut rows.lanes)?;
-                    if rows.memory_bytes() >= SORT_BYTES_MAX {
+                    if rows.memory_bytes() >= sort_bytes_max {
                         sort(rows.take())?;
                     }
                 }

@@ -17,8 +17,6 @@ use crate::row_digest::RowDigest;
 use crate::{error, sql};
 
 const SECOND_US: i64 = 1_000_000;
-/// What a file's windows hold together before they are written out, but for the largest, which minds its own memory.
-const HELD_BYTES_MAX: usize = 32 << 20;
 const HELD_WINDOWS_MAX: usize = 1_000;
 
 /// Added columns that a file lacks are not stored, and read as NULL. So a lost file that comes again after they were added
@@ -45,12 +43,13 @@ pub fn read(
     table: &Table,
     path: &CheckedPath,
     name: &str,
+    sort_bytes_max: usize,
     chunks: Sink<'_>,
     note: &mut dyn FnMut(Window),
 ) -> Result<FileRead> {
     let mut reader = table.read(path, name)?;
     let stored = StoredColumns::of(table, &reader)?;
-    let (mut writer, mut rows) = (ChunkWriter::new(stored.schema.clone()), 0);
+    let (mut writer, mut rows) = (ChunkWriter::sorting(stored.schema.clone(), sort_bytes_max), 0);
     let mut row_digest = RowDigest::of(table);
     for batch in &mut reader {
         let batch = canonical(batch?)?;
@@ -80,6 +79,7 @@ pub fn read_by_window(
     table: &Table,
     path: &CheckedPath,
     name: &str,
+    sort_bytes_max: usize,
     plausible: RangeInclusive<Window>,
     wanted: RangeInclusive<Window>,
     sink: TimedSink<'_>,
@@ -113,13 +113,15 @@ pub fn read_by_window(
                 continue;
             };
             sink(Timed::Rows(window, count))?;
-            let writer = writers.entry(window).or_insert_with(|| ChunkWriter::new(stored.schema.clone()));
+            let writer =
+                writers.entry(window).or_insert_with(|| ChunkWriter::sorting(stored.schema.clone(), sort_bytes_max));
             writer.push(&stored.take(&rows)?, &mut |chunk| sink(Timed::Chunk(window, chunk)))?;
         }
         let largest = writers.iter().max_by_key(|(_, writer)| writer.held_bytes()).map(|(&window, _)| window);
         let is_other = |window: &Window| Some(*window) != largest;
         let others = writers.iter().filter(|(window, _)| is_other(window)).map(|(_, writer)| writer.held_bytes());
-        if others.sum::<usize>() > HELD_BYTES_MAX || writers.len() > HELD_WINDOWS_MAX {
+        // The largest minds its own memory.
+        if others.sum::<usize>() > sort_bytes_max / 2 || writers.len() > HELD_WINDOWS_MAX {
             finish(writers.extract_if(.., |window, _| is_other(window)).collect(), sink)?;
         }
     }
@@ -192,6 +194,7 @@ fn finish(writers: BTreeMap<Window, ChunkWriter>, sink: TimedSink<'_>) -> Result
 
 #[cfg(test)]
 mod tests {
+    use xorcast_codec::SORT_BYTES_MAX;
     use xorcast_table::Alteration;
 
     use super::*;
@@ -207,7 +210,7 @@ mod tests {
             }
             Ok(())
         };
-        read_by_window(table, &file.path().into(), "a", plausible, Window::ALL, &mut keep).unwrap();
+        read_by_window(table, &file.path().into(), "a", SORT_BYTES_MAX, plausible, Window::ALL, &mut keep).unwrap();
         std::fs::write(file.path(), String::from_utf8(aside).unwrap().replace("2000", "2027")).unwrap();
         let mut rows = Vec::new();
         for batch in table.read(file.path(), "b").unwrap() {
@@ -244,7 +247,7 @@ mod tests {
                 chunks.push(chunk);
                 Ok(())
             };
-            let read = read(&table, &file.path().into(), "a.csv", &mut keep, &mut |_| ()).unwrap();
+            let read = read(&table, &file.path().into(), "a.csv", SORT_BYTES_MAX, &mut keep, &mut |_| ()).unwrap();
             assert_eq!((read.rows, read.bad_rows), (1, 0));
             chunks
         });

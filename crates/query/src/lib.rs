@@ -31,6 +31,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use xorcast_codec::SORT_BYTES_MAX;
 use xorcast_model::engine::{
     Engine, EngineError, Feeder, FileNotes, NamedValues, Outline, OutputFormat, Plan, Query, Result, ResultFile, Sink,
     TableInfo, Timed, TimedSink, Unproved,
@@ -46,12 +47,18 @@ pub use reference::{Progress, Reference, TableFiles, reference};
 static ALLOCATOR: xorcast_model::meter::Metered = xorcast_model::meter::Metered;
 
 pub fn engine() -> Arc<dyn Engine> {
-    Arc::new(SqlEngine::default())
+    engine_within(usize::MAX)
 }
 
-#[derive(Default)]
+/// For a process that may have this much memory. A file's sort takes up to a quarter of it.
+pub fn engine_within(memory_bytes: usize) -> Arc<dyn Engine> {
+    Arc::new(SqlEngine { lookups: Arc::default(), sort_bytes_max: SORT_BYTES_MAX.min(memory_bytes / 8) })
+}
+
 struct SqlEngine {
     lookups: Arc<run::Lookups>,
+    /// It does not follow what is free, since a file that comes again must give the chunks that it gave before.
+    sort_bytes_max: usize,
 }
 
 impl Engine for SqlEngine {
@@ -111,7 +118,7 @@ impl Engine for SqlEngine {
         chunks: Sink<'_>,
         note: &mut dyn FnMut(Window),
     ) -> Result<xorcast_model::engine::FileRead> {
-        files::read(&Table::parse(definition)?, path, name, chunks, note)
+        files::read(&Table::parse(definition)?, path, name, self.sort_bytes_max, chunks, note)
     }
 
     fn read_by_window(
@@ -123,7 +130,8 @@ impl Engine for SqlEngine {
         wanted: RangeInclusive<Window>,
         sink: TimedSink<'_>,
     ) -> Result<()> {
-        let outcome = files::read_by_window(&Table::parse(definition)?, path, name, plausible, wanted, sink);
+        let table = Table::parse(definition)?;
+        let outcome = files::read_by_window(&table, path, name, self.sort_bytes_max, plausible, wanted, sink);
         // A compressed file is known by its content even if it is refused.
         if let Err(EngineError::Invalid(_)) = outcome {
             Table::unpacked_digest(path).into_iter().try_for_each(|digest| sink(Timed::Unpacked(digest)))?;
@@ -183,7 +191,7 @@ impl Engine for SqlEngine {
     }
 
     fn read_result(&self, definition: &str, file: &ResultFile, chunks: Sink<'_>) -> Result<()> {
-        results::read(&Table::parse(definition)?, file, None, chunks)
+        results::read(&Table::parse(definition)?, file, None, self.sort_bytes_max, chunks)
     }
 
     fn export(&self, definition: &str, chunks: &[Bytes]) -> Result<Bytes> {
@@ -201,7 +209,9 @@ impl Engine for SqlEngine {
     }
 
     fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>> {
-        Ok(Arc::new(error::without_panic(EngineError::Invalid, || plan::SqlPlan::new(query, self.lookups.clone()))?))
+        let mut plan = error::without_panic(EngineError::Invalid, || plan::SqlPlan::new(query, self.lookups.clone()))?;
+        plan.sort_bytes_max = self.sort_bytes_max;
+        Ok(Arc::new(plan))
     }
 
     fn lacking_column(&self, definition: &str, format: OutputFormat, output: Bytes) -> Result<Option<String>> {

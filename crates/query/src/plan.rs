@@ -33,6 +33,8 @@ pub struct SqlPlan {
     table_bytes: BTreeMap<String, u64>,
     pub output: SchemaRef,
     lookups: Arc<Lookups>,
+    /// For the results that it reads.
+    pub sort_bytes_max: usize,
     /// Of the SQL and the tables' definitions. A query that reads the time has none.
     fingerprint: Option<Digest>,
     definitions: BTreeMap<String, String>,
@@ -56,6 +58,7 @@ impl SqlPlan {
             table_bytes: sizes.collect(),
             output: Arc::new(Schema::new(fields)),
             lookups,
+            sort_bytes_max: xorcast_codec::SORT_BYTES_MAX,
             fingerprint: reuse::of_query(query, &tables),
             definitions: query.tables.iter().map(|table| (table.name.clone(), table.definition.clone())).collect(),
             tables: tables.into(),
@@ -242,7 +245,8 @@ impl Plan for SqlPlan {
     }
 
     fn read_result(&self, table: &QueryTable, file: &ResultFile, chunks: Sink<'_>) -> Result<()> {
-        results::read(&Table::parse(&table.definition)?, file, Some(&Uses::of(&self.query.plan, &table.name)), chunks)
+        let uses = Uses::of(&self.query.plan, &table.name);
+        results::read(&Table::parse(&table.definition)?, file, Some(&uses), self.sort_bytes_max, chunks)
     }
 
     fn result_columns(&self) -> Vec<String> {

@@ -21,8 +21,14 @@ use crate::leaf::{Leaf, Origin, projection};
 use crate::rewrite::only_columns;
 use crate::{error, sql};
 
-pub fn read(table: &Table, file: &ResultFile, uses: Option<&Uses>, chunks: Sink<'_>) -> Result<()> {
-    let mut writer = ChunkWriter::new(table.schema());
+pub fn read(
+    table: &Table,
+    file: &ResultFile,
+    uses: Option<&Uses>,
+    sort_bytes_max: usize,
+    chunks: Sink<'_>,
+) -> Result<()> {
+    let mut writer = ChunkWriter::sorting(table.schema(), sort_bytes_max);
     read_result(table, file, &mut |batch| {
         let columns = batch.columns().iter().map(sql::canonical_floats).collect();
         let mut batch = RecordBatch::try_new(batch.schema(), columns).map_err(error::failed)?;

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rand::prelude::*;
+use xorcast_model::meter::peak_of;
 
 use crate::cluster::{Cluster, Tables};
 
@@ -290,4 +291,33 @@ fn a_pattern_is_not_compiled_again_for_each_row() {
         |pattern: &str| run(&format!("SELECT count(*) AS n FROM t WHERE id < 100000 AND id::VARCHAR ~ ({pattern})"));
     assert_eq!(count(&format!("'{ids}'")), "n\n2000\n");
     assert_eq!(count("'^\\w{1,' || (40 + id % 3) || '}$'"), "n\n100000\n");
+}
+
+#[test]
+fn fits_of_many_small_groups_take_little_more_memory_than_their_rows() {
+    let inputs = Vec::from_iter((1..=32).map(|it| format!("sin({it} * v)"))).join(", ");
+    let fits = format!("SELECT regr_ridge(v, [{inputs}], 0.01) AS fit FROM t WHERE id < 3000 GROUP BY id % 1500");
+    LazyLock::force(&TABLES);
+    let (answer, peak_bytes) = peak_of(|| run(&format!("SELECT count(fit) AS n FROM ({fits})")));
+    assert!(answer == "n\n1500\n" && peak_bytes < 32 << 20, "{answer} with {peak_bytes} bytes");
+}
+
+#[test]
+fn a_files_sort_keeps_to_a_quarter_of_a_small_boxs_memory() {
+    let (mut csv, mut rng) = (String::from("ts,meter,kw\n"), StdRng::seed_from_u64(0));
+    for row in 0..2_000_000 {
+        writeln!(csv, "2027-01-05 10:00:0{},M{:07},{}", row / 1_000_000, row % 1_000_000, rng.random::<u32>()).unwrap();
+    }
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, csv).unwrap();
+    let peak_mib = |memory_mib: usize| {
+        let (engine, table) =
+            (xorcast_query::engine_within(memory_mib << 20), "CREATE TABLE t (ts TIMESTAMP, meter VARCHAR, kw BIGINT)");
+        let read = || engine.read_file(table, &file.path().into(), "a.csv", &mut |_| Ok(()));
+        let (rows, bytes) = peak_of(read);
+        assert_eq!(rows.unwrap(), 2_000_000);
+        bytes >> 20
+    };
+    let peaks = [128, 512].map(peak_mib);
+    assert!(peaks[0] <= 40 && peaks[1] > 40, "{peaks:?}");
 }

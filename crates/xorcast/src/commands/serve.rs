@@ -137,7 +137,7 @@ async fn run_node(args: NodeArgs) -> Result<()> {
         link: Link::open(&config.network, &keys, id).await.context("cannot join the network")?,
         disk,
         cpu: Cpu::with_threads(threads),
-        engine: xorcast_query::engine(),
+        engine: xorcast_query::engine_within(config.node.memory_mib << 20),
         resources,
         policy: config.policy,
         clock: Arc::new(move || now_unix_ms() + clock_offset_ms),
