@@ -49,6 +49,8 @@ pub struct Charter {
     pub origins: usize,
     pub input_bytes: u64,
     pub counted: BTreeMap<SegmentId, u64>,
+    /// The shares were made for so many times that.
+    pub growth: u64,
     /// See [`super::WaveOrder::maps_once`].
     pub maps_once: bool,
     /// Their shares have every token exactly once.

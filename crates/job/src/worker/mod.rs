@@ -52,7 +52,7 @@ pub(crate) struct Shared {
     pub registry: Registry,
     pub milestones: Milestones,
     pub led: Led,
-    pub standings: standing::Standings,
+    pub standings: Arc<standing::Standings>,
     caches: Arc<Caches>,
     stages: Mutex<BTreeMap<Digest, Arc<StageState>>>,
     suspensions: Suspensions,
@@ -73,12 +73,12 @@ impl Worker {
     pub fn start(mut env: Env) -> Self {
         let reduces_at_once = env.cpu.threads().min(REDUCES_AT_ONCE_MAX);
         env.resources.working_bytes_max /= reduces_at_once;
-        let stop = CancellationToken::new();
+        let (stop, standings) = (CancellationToken::new(), Arc::default());
         let shared = Arc::new(Shared {
             suspensions: Suspensions::new(&env.resources.scratch, reduces_at_once, stop.clone()),
-            caches: Caches::new(&env.resources.scratch),
+            caches: Caches::new(&env.resources.scratch, &standings),
             led: Led::default(),
-            standings: Default::default(),
+            standings,
             env,
             registry: Registry::default(),
             milestones: Milestones::default(),

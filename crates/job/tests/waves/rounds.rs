@@ -80,6 +80,37 @@ async fn a_job_without_rounds_leaves_shares_for_its_revision() {
     );
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_backlog_after_a_small_first_job_is_dealt_to_all_boxes() {
+    let mut open = Open::start(Setup { rows_per_box: 10, budget_bytes: 4 << 20, ..SETUP }, "group").await;
+    assert_eq!(counted(&open.job().await, "tasks"), 2);
+    for _ in 0..8 {
+        open.deliver(0..16, 800).await;
+    }
+    assert_eq!(counted(&open.job().await, "tasks"), 16);
+    open.deliver([5], 2).await;
+    assert!(counted(&open.job().await, "results_reduced") <= 2, "the new shares stay");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_answers_that_owners_keep_are_in_the_budget_and_give_way() {
+    let mut open = Open::start(Setup { budget_bytes: 64 << 20, ..SETUP }, "filter").await;
+    let used = |open: &Open| open.cluster.boxes.iter().map(|it| it.budget.used_bytes()).sum::<usize>();
+    let mut levels = Vec::new();
+    for _ in 0..3 {
+        open.job().await;
+        sleep(Duration::from_secs(1)).await;
+        levels.push(used(&open));
+        open.rows_per_file = 400;
+        open.deliver([5], 800).await;
+    }
+    // A revision's rows are a 160th of all, and its answers a good part.
+    assert!(levels[2] - levels[1] > levels[0] / 20, "{levels:?}");
+    open.cluster.boxes.iter().for_each(|it| _ = it.budget.reclaim_spares(usize::MAX));
+    assert!(used(&open) < levels[0], "{} of {levels:?}", used(&open));
+    open.job().await;
+}
+
 /// Of rows, on all segments.
 fn shuffled_bytes(cluster: &Cluster) -> u64 {
     let by_class = cluster.network.grid().segments().into_iter().map(|it| cluster.network.traffic(it).by_class);

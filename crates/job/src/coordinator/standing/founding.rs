@@ -7,6 +7,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use xorcast_model::engine::TokenRange;
 use xorcast_model::{Digest, JobError, NodeId, SegmentId, wire};
+use xorcast_net::Link;
 
 use super::Candidate;
 use super::led::LedStage;
@@ -84,6 +85,7 @@ impl Run<'_> {
             origins: stage.series.origins,
             input_bytes,
             counted: counts.iter().map(|it| (it.segment, it.input_bytes)).collect(),
+            growth,
             maps_once,
             crews: self.env.cpu.brief(move || deal_tokens(counts, standing.has_slots, maps_once, growth)).await,
         };
@@ -136,6 +138,18 @@ pub(super) fn missed_bytes(charter: &Charter, sources: &Sources) -> u64 {
         (bytes >= MISSED_BYTES_MIN && bytes as f64 > counted as f64 * growth * UNDERCOUNT_MAX).then_some(bytes)
     });
     missed.sum()
+}
+
+/// Whether the input has grown so far that some crew's shares cannot keep its rows, while most of its segment has none.
+pub(super) fn is_cramped(link: &Link, charter: &Charter, sources: &Sources, share_bytes_max: u64) -> bool {
+    let growth = sources.bytes() / charter.input_bytes.max(1);
+    let is_cramped = |crew: &Crew| {
+        let boxes = link.grid().nodes_on(crew.segment).count();
+        2 * crew.shares.len() <= boxes
+            && crew.shares.iter().any(|share| share.bytes.saturating_mul(growth) > share_bytes_max)
+    };
+    // To deal again for the input that was foreseen would give the same shares.
+    growth >= 2 * charter.growth && charter.crews.iter().any(is_cramped)
 }
 
 /// The input will grow to `growth` times what was counted. Some segment must have owners.

@@ -59,6 +59,15 @@ impl Run<'_> {
         Digest::of(&wire::encode(&(series, STAGE_SEMANTICS, self.env.engine.zone_rules(), fingerprint, info, sides)))
     }
 
+    /// Of the rows of one box's shares.
+    fn share_bytes_max(&self) -> u64 {
+        kept_bytes_max(self.env.resources.scratch.budget().limit_bytes()) as u64
+    }
+
+    fn is_cramped(&self, led: &LedStage, sources: &Sources) -> bool {
+        founding::is_cramped(&self.env.link, &led.standing.charter, sources, self.share_bytes_max())
+    }
+
     /// The stage's charter, which is drawn up now if there is none that fits. `None` if that would be in vain.
     async fn charter_for(&mut self, stage: &Candidate<'_>, sources: &Sources) -> Outcome<Option<Arc<LedStage>>> {
         let (key, known) = (
@@ -69,7 +78,7 @@ impl Run<'_> {
             let (rounds, missed) =
                 (it.standing.notes.lock().rounds, founding::missed_bytes(&it.standing.charter, sources));
             // Most of the input would cross to other segments, uncoded. That costs more than all that has been done so far.
-            let is_outgrown = 2 * missed > sources.bytes();
+            let is_outgrown = 2 * missed > sources.bytes() || self.is_cramped(it, sources);
             let is_early = rounds <= 1 && !stage.series.is_hurried && missed > 0;
             is_outgrown || self.is_round && (is_early || stage.series.origins >= 2 * it.standing.charter.origins)
         };
@@ -90,9 +99,8 @@ impl Run<'_> {
     pub(super) async fn reuse(&mut self, stage: &Candidate<'_>) -> Outcome<Vec<(Vec<TokenRange>, Kept)>> {
         let Some(sources) = self.sources(stage.inputs).await else { return Ok(Vec::new()) };
         // Shares would not keep that much, and the ordinary stage reduces one wave while it sends the next.
-        let (told, room) =
-            (self.led_stage(stage.info), kept_bytes_max(self.env.resources.scratch.budget().limit_bytes()));
-        if told.is_none() && sources.bytes_per_box_max(&self.env.link) > room as u64 {
+        let told = self.led_stage(stage.info).filter(|it| !self.is_cramped(it, &sources));
+        if told.is_none() && sources.bytes_per_box_max(&self.env.link) > self.share_bytes_max() {
             return Ok(Vec::new());
         }
         let Some(led) = self.charter_for(stage, &sources).await? else { return Ok(Vec::new()) };

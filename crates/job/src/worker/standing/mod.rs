@@ -59,7 +59,7 @@ pub fn kept_bytes_max(budget_bytes: usize) -> usize {
 }
 
 impl Caches {
-    pub fn new(scratch: &Scratch) -> Arc<Self> {
+    pub fn new(scratch: &Scratch, standings: &Arc<Standings>) -> Arc<Self> {
         let (budget, budget_bytes) = (scratch.budget(), scratch.budget().limit_bytes());
         let caches = Arc::new(Self {
             lookups: Lookups::new(scratch),
@@ -68,6 +68,7 @@ impl Caches {
             parcels: Parcels::new(kept_bytes_max(budget_bytes)),
             bundles: Bundles::default(),
         });
+        budget.add_cache(Cache::MapOutput, standings, Standings::evict_answers);
         budget.add_cache(Cache::MapOutput, &caches, |caches, bytes| caches.maps.evict(bytes));
         budget.add_cache(Cache::Overheard, &caches, |caches, bytes| caches.overheard.evict_covered(bytes));
         budget.add_cache(Cache::OwnedRows, &caches, |caches, bytes| caches.parcels.evict(bytes));

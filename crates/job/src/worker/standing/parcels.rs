@@ -1,5 +1,7 @@
 //! The rows that this box keeps, by share and layer.
 
+use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -18,16 +20,22 @@ const RECENT_UPDATES: u64 = 4;
 /// They may take this many times the limit, as each round would otherwise gather them again.
 const RECENT_TIMES_LIMIT: usize = 2;
 
+/// A share's streams are joined into portions of about this size, so that a large layer is never in memory whole.
+const PORTION_BYTES: usize = 1 << 20;
+
 /// Every row that one layer has for one share, or for each share of a crew.
 #[derive(Clone)]
 pub struct Parcel {
+    /// One for each share of a crew, or the portions of one share.
     parts: Arc<[Part]>,
+    is_of_crew: bool,
     /// Without them it still says which slots they were in.
-    rows: Option<Blob>,
+    rows: Option<Arc<[Blob]>>,
 }
 
 #[derive(Clone, Copy)]
 struct Part {
+    blob: u32,
     start: usize,
     bytes: usize,
     touched: Slots,
@@ -37,48 +45,87 @@ struct Part {
 
 /// One share's part of a parcel.
 #[derive(Clone)]
-pub struct Rows(Part, Option<Blob>);
+pub struct Rows(Parcel, Range<usize>);
 
-impl Parcel {
-    /// Of split streams. It may block.
-    pub fn new(streams: &[impl AsRef<[u8]>], scratch: &Scratch) -> Outcome<Self> {
-        let (mut parts, mut all) = (Vec::new(), Vec::with_capacity(streams.iter().map(|it| it.as_ref().len()).sum()));
-        for stream in streams.iter().map(AsRef::as_ref) {
-            let mut touched = 0;
-            slots::visit(stream, |slot, _| touched |= 1 << slot)?;
-            parts.push(Part { start: all.len(), bytes: stream.len(), touched, digest: xxh3_64(stream) as u32 });
-            all.extend_from_slice(stream);
-        }
-        Ok(Self { parts: parts.into(), rows: (!all.is_empty()).then(|| scratch.keep(all)).transpose()? })
-    }
-
-    pub fn part(&self, number: u16) -> Option<Rows> {
-        Some(Rows(*self.parts.get(usize::from(number))?, self.rows.clone()))
-    }
-
-    fn bytes(&self) -> usize {
-        self.rows.as_ref().map_or(0, Blob::len)
+impl Part {
+    fn of(stream: &[u8], blob: usize, start: usize) -> Outcome<Self> {
+        let mut touched = 0;
+        slots::visit(stream, |slot, _| touched |= 1 << slot)?;
+        Ok(Self { blob: blob as u32, start, bytes: stream.len(), touched, digest: xxh3_64(stream) as u32 })
     }
 }
 
+impl Parcel {
+    /// Of a split stream for each share of a crew. It may block.
+    pub fn new(streams: &[impl AsRef<[u8]>], scratch: &Scratch) -> Outcome<Self> {
+        let (mut parts, mut all) = (Vec::new(), Vec::with_capacity(streams.iter().map(|it| it.as_ref().len()).sum()));
+        for stream in streams.iter().map(AsRef::as_ref) {
+            parts.push(Part::of(stream, 0, all.len())?);
+            all.extend_from_slice(stream);
+        }
+        let rows = (!all.is_empty()).then(|| scratch.keep(all)).transpose()?;
+        Ok(Self { parts: parts.into(), is_of_crew: true, rows: rows.map(|it| [it].into()) })
+    }
+
+    /// Of one share's split streams. It may block.
+    pub fn of_share(streams: impl IntoIterator<Item = io::Result<Bytes>>, scratch: &Scratch) -> Outcome<Self> {
+        let (mut parts, mut blobs, mut streams) = (Vec::new(), Vec::new(), streams.into_iter());
+        loop {
+            let (mut joined, mut bytes) = (Vec::new(), 0);
+            while bytes < PORTION_BYTES
+                && let Some(stream) = streams.next().transpose()?
+            {
+                bytes += stream.len();
+                joined.push(stream);
+            }
+            if bytes == 0 {
+                return Ok(Self { parts: parts.into(), is_of_crew: false, rows: Some(blobs.into()) });
+            }
+            let portion = std::mem::take(&mut joined).concat();
+            parts.push(Part::of(&portion, blobs.len(), 0)?);
+            blobs.push(scratch.keep(portion)?);
+        }
+    }
+
+    /// That of a single share has the number 0.
+    pub fn part(&self, number: u16) -> Option<Rows> {
+        let number = usize::from(number);
+        let parts = if self.is_of_crew { number..number + 1 } else { 0..self.parts.len() };
+        (parts.end <= self.parts.len()).then(|| Rows(self.clone(), parts))
+    }
+
+    fn bytes(&self) -> usize {
+        self.rows.as_deref().map_or(0, bytes_of)
+    }
+}
+
+fn bytes_of(blobs: &[Blob]) -> usize {
+    blobs.iter().map(Blob::len).sum()
+}
+
 impl Rows {
+    fn parts(&self) -> impl Iterator<Item = &Part> {
+        self.0.parts[self.1.clone()].iter()
+    }
+
     pub fn touched(&self) -> Slots {
-        self.0.touched
+        self.parts().fold(0, |slots, it| slots | it.touched)
     }
 
     pub fn bytes(&self) -> u64 {
-        self.0.bytes as u64
+        self.parts().map(|it| it.bytes as u64).sum()
     }
 
     pub fn are_here(&self) -> bool {
-        self.0.bytes == 0 || self.1.is_some()
+        self.bytes() == 0 || self.0.rows.is_some()
     }
 
-    /// `None` if they are gone or damaged. It may block.
-    pub fn read(&self) -> Option<Bytes> {
-        let Self(Part { start, bytes, digest, .. }, rows) = self;
-        let stream = if *bytes == 0 { Bytes::new() } else { rows.as_ref()?.read(*start..start + bytes).ok()? };
-        (xxh3_64(&stream) as u32 == *digest).then_some(stream)
+    /// Split streams. One is `None` if it is gone or damaged. It may block.
+    pub fn read(&self) -> impl Iterator<Item = Option<Bytes>> {
+        self.parts().filter(|it| it.bytes > 0).map(|&Part { blob, start, bytes, digest, .. }| {
+            let stream = self.0.rows.as_ref()?[blob as usize].read(start..start + bytes).ok()?;
+            (xxh3_64(&stream) as u32 == digest).then_some(stream)
+        })
     }
 }
 
@@ -105,7 +152,7 @@ impl Parcels {
 
     /// Rows that have spilled are not kept: to fetch them again costs less than the wear on the flash.
     pub fn put(&self, address: Address, mut parcel: Parcel) {
-        parcel.rows.take_if(|rows| rows.in_memory().is_none());
+        parcel.rows.take_if(|rows| rows.iter().any(|it| it.in_memory().is_none()));
         let kept = &mut *self.kept.lock();
         kept.bytes += parcel.bytes();
         kept.bytes -= kept.parcels.insert(address, (parcel, kept.updates)).map_or(0, |it| it.0.bytes());
@@ -155,7 +202,7 @@ impl Kept {
         spare.sort_by_key(|it| it.1);
         for (parcel, _) in spare {
             if self.bytes > bytes_max {
-                self.bytes -= parcel.rows.take().map_or(0, |rows| rows.len());
+                self.bytes -= parcel.rows.take().map_or(0, |rows| bytes_of(&rows));
             }
         }
     }
@@ -177,10 +224,24 @@ mod tests {
         let rows = || layers.iter().map(|&layer| kept.get(charter, share, layer).unwrap());
         let left_after_using = |used: &[Contents]| {
             kept.note_use(charter, share, used);
-            rows().filter_map(|it| it.read()).count()
+            rows().flat_map(|it| Vec::from_iter(it.read())).flatten().count()
         };
         let one = &layers[5..];
         assert_eq!([&layers[..], one, one, one, one].map(left_after_using), [5, 5, 5, 5, 2]);
         assert_eq!(Vec::from_iter(rows().map(|it| it.touched())), [1, 2, 4, 8, 16, 32]);
+    }
+
+    #[test]
+    fn a_shares_large_layer_is_kept_and_read_in_portions() {
+        let stream = |slot: usize| {
+            let mut stream = Vec::new();
+            let rows = vec![slot as u8; PORTION_BYTES / 2];
+            slots::write_piece(slot, &mut stream, |out| Ok(io::Write::write_all(out, &rows)?)).unwrap();
+            Bytes::from(stream)
+        };
+        let rows = Parcel::of_share((0..5).map(stream).map(Ok), &Scratch::unlimited()).unwrap().part(0).unwrap();
+        let portions = Vec::from_iter(rows.read().map(Option::unwrap));
+        assert_eq!((portions.len(), rows.touched()), (3, 0b11111));
+        assert!(portions.concat() == Vec::from_iter((0..5).map(stream)).concat());
     }
 }

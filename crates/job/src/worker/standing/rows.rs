@@ -76,7 +76,7 @@ impl Taker<'_> {
         };
         let stream = cut(self.standing, output, vec![self.standing.ranges(self.share)?.clone()]).await?.remove(0);
         let traffic = TaskTraffic { held: stream.len() as u64, ..Default::default() };
-        Ok((layer.name, self.shelve(layer.name, move || Ok(stream)).await?, traffic))
+        Ok((layer.name, self.shelve(layer.name, [Ok(stream)]).await?, traffic))
     }
 
     async fn pull(
@@ -98,7 +98,7 @@ impl Taker<'_> {
         let take = async |(name, portion)| match portion {
             Portion::Rows(stream) => {
                 let traffic = TaskTraffic { pulled_across: stream.len() as u64, ..Default::default() };
-                Ok(Some((name, self.shelve(name, move || Ok(stream)).await?, traffic)))
+                Ok(Some((name, self.shelve(name, [Ok(stream)]).await?, traffic)))
             }
             Portion::Elsewhere(slots) => {
                 self.standing.learn(|known| known.narrow(name, slots));
@@ -146,14 +146,17 @@ impl Taker<'_> {
         let mut traffic = TaskTraffic::default();
         let streams =
             task::collect(stage, &Gatherer::new(stage, &wanted), wanted.own_cell, decode, &mut traffic).await?;
-        let join = move || Ok(streams.iter().map(Blob::read_all).collect::<Result<Vec<_>, _>>()?.concat().into());
-        Ok((name, self.shelve(name, join).await?, traffic))
+        Ok((name, self.shelve(name, streams.into_iter().map(|it| it.read_all())).await?, traffic))
     }
 
-    async fn shelve(&self, name: Contents, stream: impl FnOnce() -> Outcome<Bytes> + Send + 'static) -> Outcome<Rows> {
+    async fn shelve(
+        &self,
+        name: Contents,
+        streams: impl IntoIterator<Item = std::io::Result<Bytes>> + Send + 'static,
+    ) -> Outcome<Rows> {
         let (env, ShareId { crew, number }) = (&self.standing.planner.env, self.share);
         let scratch = env.resources.scratch.for_job();
-        let parcel = env.cpu.brief(move || Parcel::new(&[stream()?], &scratch)).await?;
+        let parcel = env.cpu.brief(move || Parcel::of_share(streams, &scratch)).await?;
         let rows = parcel.part(0).expect("it has one");
         self.worker.caches.parcels.put((self.standing.id, crew, name, Some(number)), parcel);
         Ok(rows)

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell, watch};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use xorcast_model::engine::{Slots, TokenRange};
-use xorcast_model::{Digest, NodeId, SegmentId, wire};
+use xorcast_model::{Digest, MemoryBudget, NodeId, Reservation, SegmentId, wire};
 use xorcast_net::Class;
 
 use super::closing::{self, Hearing};
@@ -120,29 +120,53 @@ impl<K: Ord> Turns<K> {
 }
 
 /// The newest, each under a digest of its question, so that whoever asks again gets the first one's answer.
-pub struct Answers<T>(Mutex<VecDeque<(Digest, Arc<OnceCell<T>>)>>);
+pub struct Answers<T>(Mutex<VecDeque<KeptAnswer<T>>>);
+
+struct KeptAnswer<T> {
+    question: Digest,
+    answer: Arc<OnceCell<T>>,
+    /// With its bytes.
+    room: Option<(Reservation, usize)>,
+}
 
 impl<T> Answers<T> {
     pub fn to(&self, question: Digest) -> Arc<OnceCell<T>> {
         let mut all = self.0.lock();
-        if let Some((_, answer)) = all.iter().find(|it| it.0 == question) {
-            return answer.clone();
+        if let Some(kept) = all.iter().find(|it| it.question == question) {
+            return kept.answer.clone();
         }
         all.truncate(ANSWERS_MAX - 1);
-        all.push_front((question, Arc::default()));
-        all[0].1.clone()
+        all.push_front(KeptAnswer { question, answer: Arc::default(), room: None });
+        all[0].answer.clone()
+    }
+
+    /// For one that is finished. It stays only while the budget has room for it.
+    pub fn charge(&self, question: Digest, bytes: usize, budget: &MemoryBudget) {
+        let Some(room) = budget.try_reserve(bytes) else { return self.forget(question) };
+        if let Some(kept) = self.0.lock().iter_mut().find(|it| it.question == question) {
+            kept.room = Some((room, bytes));
+        }
     }
 
     pub fn forget(&self, question: Digest) {
-        self.0.lock().retain(|it| it.0 != question);
+        self.0.lock().retain(|it| it.question != question);
     }
 
-    fn forget_finished(&self) {
-        self.0.lock().retain(|it| !it.1.initialized());
+    /// Gives the bytes that they were charged.
+    fn forget_finished(&self) -> usize {
+        let mut all = self.0.lock();
+        let bytes = all.iter().filter_map(|it| it.room.as_ref()).map(|it| it.1).sum();
+        all.retain(|it| !it.answer.initialized());
+        bytes
     }
 }
 
 impl Standings {
+    /// They only spare a second asker the work, so nothing is cheaper to lose.
+    pub(super) fn evict_answers(&self, bytes: usize) -> usize {
+        self.all().iter().fold(0, |freed, it| if freed < bytes { freed + it.updates.forget_finished() } else { freed })
+    }
+
     pub fn all(&self) -> Vec<Arc<Standing>> {
         self.by_charter.lock().values().cloned().collect()
     }
@@ -194,6 +218,8 @@ impl Standing {
 
     pub(in crate::worker) fn forget_job(&self, job: Digest) {
         self.borrowers.lock().retain(|(_, planner)| planner.spec.job != job);
+        // They may name results that were stored under the job, and go with it.
+        self.updates.forget_finished();
     }
 
     /// A borrower's order says nothing about the charter's own work.

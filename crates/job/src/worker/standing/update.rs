@@ -32,9 +32,10 @@ type Layers = Vec<(SegmentId, Contents)>;
 pub async fn serve(worker: Arc<Shared>, delegate: NodeId, request: Update) -> Outcome<Updated> {
     let Update { task, share, input, before, stale, put_off, .. } = &request;
     let standing = worker.standing(task.charter, delegate).await?;
-    let answer =
-        standing.updates.to(Digest::of(&wire::encode(&(task.question(), share, input, before, stale, put_off))));
-    answer.get_or_try_init(|| update(&worker, &standing, &request)).await.cloned()
+    let question = Digest::of(&wire::encode(&(task.question(), share, input, before, stale, put_off)));
+    let updated = standing.updates.to(question).get_or_try_init(|| update(&worker, &standing, &request)).await?.clone();
+    standing.updates.charge(question, updated.output.bytes(), worker.env.resources.scratch.budget());
+    Ok(updated)
 }
 
 /// The rows that an update has in hand, whatever the cache does meanwhile.
@@ -165,12 +166,13 @@ async fn changes(worker: &Shared, standing: &Standing, Update { input, before, .
 fn by_slot(rows: &[Rows], wanted: Slots, scratch: &Scratch) -> Outcome<Option<[Vec<Blob>; SLOTS]>> {
     const BLOB_BYTES_MAX: usize = 1 << 20;
     let (mut filling, mut full) = (<[Vec<u8>; SLOTS]>::default(), <[Vec<Blob>; SLOTS]>::default());
-    for (place, part) in rows.iter().enumerate() {
-        let Some(stream) = part.read() else { return Ok(None) };
+    let mut streams = rows.iter().flat_map(Rows::read).peekable();
+    while let Some(stream) = streams.next() {
+        let Some(stream) = stream else { return Ok(None) };
         slots::visit(&stream, |slot, piece| {
             filling[slot].extend_from_slice(if wanted >> slot & 1 == 1 { piece } else { &[] })
         })?;
-        let bytes_min = if place + 1 == rows.len() { 1 } else { BLOB_BYTES_MAX };
+        let bytes_min = if streams.peek().is_none() { 1 } else { BLOB_BYTES_MAX };
         for (stream, blobs) in filling.iter_mut().zip(&mut full).filter(|it| it.0.len() >= bytes_min) {
             stream.shrink_to_fit();
             blobs.push(scratch.keep(std::mem::take(stream))?);
