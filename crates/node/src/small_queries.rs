@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 use xorcast_catalog::{Glance, PinnedInput};
 use xorcast_model::engine::{self, Conflicts, EngineError, Plan, Query, Resources, Sink, Source, Step, TokenRange};
 use xorcast_model::{Blob, Cpu};
@@ -48,6 +48,12 @@ impl Room {
             fetched_bytes: Semaphore::new(FETCHED_BYTES_MAX as usize),
             sifted_queries: Semaphore::new(SIFTED_QUERIES_MAX),
         }
+    }
+
+    /// Whatever a client has run on this box waits here, before it copies or fetches any input. A large one runs alone.
+    pub async fn turn_for(&self, input_bytes: u64) -> SemaphorePermit<'_> {
+        let bytes = input_bytes.clamp(FETCHED_BYTES_MIN, FETCHED_BYTES_MAX) as u32;
+        self.fetched_bytes.acquire_many(bytes).await.expect("it is never closed")
     }
 }
 
@@ -141,7 +147,7 @@ impl Node {
             return Err(too_large());
         }
 
-        let _room = self.query_room.fetched_bytes.acquire_many(bytes.max(FETCHED_BYTES_MIN) as u32).await;
+        let _room = self.query_room.turn_for(bytes).await;
         let fetch = |(source, object)| async move {
             Ok::<_, Error>((source, self.vault.fetch_all(Class::Output, object).await?))
         };

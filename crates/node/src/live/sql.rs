@@ -57,13 +57,17 @@ impl Node {
             return Err(Error::invalid("a query of live results has their newest window, and takes no other"));
         }
         query.tables.retain(|it| outline.tables.contains(&it.name));
-        let (mut inputs, mut notices) = (Inputs::new(), Vec::new());
+        let (mut inputs, mut notices, mut bytes) = (Inputs::new(), Vec::new(), 0);
         for (table, name) in query.tables.iter().filter_map(|it| Some((&it.name, it.name.strip_prefix(LIVE_PREFIX)?))) {
             let made = self.made_live(name, None).await?;
             notices.push(describe(table, &made.figures.label));
+            bytes += made.sheet.csv.len() as u64;
             inputs.insert(table.clone(), [(made.figures.label.window, Some(Rows::Live(made)))].into());
         }
         let (node, briefing) = (self.on(self.cpu.for_queries()), self.live.briefing());
+        let lookups = query.tables.iter().filter_map(|it| briefing.lookups.get(&it.name)).flatten();
+        bytes += lookups.flat_map(|it| &it.objects).map(|it| it.bytes).sum::<u64>();
+        let _room = self.query_room.turn_for(bytes).await;
         let (tables, plan) = (query.tables.clone(), node.plan(Query { sql: outline.sql, ..query }).await?);
         let (pieces, _) = node.run_over(&briefing, plan, tables, &inputs, Default::default()).await?;
         let file = OutputFile {

@@ -4,7 +4,13 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
-use crate::harness::{Site, WINDOW};
+use chrono::{DateTime, Utc};
+use futures::future::join_all;
+use serde_json::json;
+use xorcast_model::Window;
+
+use crate::harness::{Site, WINDOW, eventually};
+use crate::openapi::call;
 
 /// Three boxes, and a table `t` whose `id` counts up to `rows`.
 fn site(options: &str, rows: usize) -> Site {
@@ -76,4 +82,36 @@ fn postgres_clients_that_stop_reading_hold_little_memory() {
     };
     let _stalled = Vec::from_iter((0..24).map(stall));
     assert!(site.peak_mib(1) < 400, "{} MiB", site.peak_mib(1));
+}
+
+#[tokio::test]
+async fn queries_of_a_live_result_wait_before_they_load_their_input() {
+    let (site, window) = (Site::new(), Window::containing(Utc::now().timestamp() - 3_600, 3_600));
+    let time = DateTime::from_timestamp(window.start_unix_s, 0).unwrap().format("%FT%TZ");
+    let note = |key: u64| xorcast_model::Digest::of(&key.to_le_bytes());
+    site.write(
+        "notes.csv",
+        &format!("k,note\n{}", String::from_iter((0..50_000).map(|k| format!("{k},{}\n", note(k))))),
+    );
+    site.write("a.csv", &format!("ts,k\n{time},1\n"));
+    site.ok("cluster up --cluster c --segments 1 --nodes-per-segment 3 --threads 1 --memory-mib 128");
+    for table in [
+        "notes (k BIGINT, note VARCHAR) WITH (lookup = true)",
+        "r (ts TIMESTAMP, k BIGINT) WITH (window_seconds = 3600)",
+    ] {
+        site.write("t.sql", &format!("CREATE TABLE {table}"));
+        site.ok("table create --cluster c --schema t.sql");
+    }
+    site.ok("ingest --cluster c --node n000 --table notes notes.csv");
+    site.ok(&format!("ingest --cluster c --node n000 --table r --window {window} a.csv"));
+    site.write("s.sql", "SELECT k FROM r JOIN notes USING (k)");
+    site.ok(&format!("schedule set --cluster c --name s --sql s.sql --from {window}"));
+    let query = json!({ "sql": "SELECT count(note) AS n FROM live.s, notes", "provisional": true });
+    let ask = || call(&site, "analyst", "post", "/v1/sql", &query);
+    eventually("there is a live result", || {
+        site.command("schedule live --cluster c --name s --output out.csv").output().unwrap().status.success()
+    });
+    let answers = join_all((0..150).map(|_| ask())).await;
+    assert!(answers.iter().all(|(status, _)| status.is_success()), "{:?}", answers.iter().max());
+    assert!(site.peak_mib(0) < 160, "{} MiB", site.peak_mib(0));
 }
