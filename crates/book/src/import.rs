@@ -89,7 +89,7 @@ impl State {
         };
         if carried != SincePin::default() {
             job.pin.carried = Some(carried);
-            self.jobs.put(job);
+            self.jobs.put(job, self.input.rules());
         }
     }
 }

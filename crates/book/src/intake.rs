@@ -66,7 +66,7 @@ impl State {
             Some(table) => self.input.apply_amid_resends(&table, command, self.position)?,
             None => self.input.apply(command, self.position)?,
         };
-        outdated.into_iter().for_each(|job| self.jobs.put(job));
+        outdated.into_iter().for_each(|job| self.jobs.put(job, self.input.rules()));
         let has_withdrawn = touched.iter().any(|(table, windows)| {
             windows.iter().any(|&it| self.input.window(table, it).withdrawn_at == self.position)
         });

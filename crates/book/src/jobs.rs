@@ -205,7 +205,7 @@ impl State {
     /// Files a job that the log did not have, or had without an output.
     pub(crate) fn adopt(&mut self, job: Job) {
         self.outputs.list(job.output_objects());
-        self.jobs.put(job.clone());
+        self.jobs.put(job.clone(), self.input.rules());
         self.forget_findings_on(&job);
         let Some((name, window)) = job.slot() else { return };
         self.series_mut(name).list(&job, window);

@@ -40,6 +40,7 @@ mod lost_input;
 mod normal;
 mod objects;
 mod packed;
+mod pin_runs;
 mod pins;
 mod precedents;
 mod queries;

@@ -237,7 +237,7 @@ impl State {
         let moved = objects.filter(|object| [&old, &new].contains(&&object.whole())).map(moves).sum1()?;
         self.outputs.unlist(repeat_n(&*old, moved));
         self.outputs.list(repeat_n(&*new, moved));
-        self.jobs.put(job);
+        self.jobs.put(job, self.input.rules());
         Some(moved)
     }
 }

@@ -389,7 +389,7 @@ impl State {
             for table in job.pin.tables.keys() {
                 touched.entry(table.clone()).or_default().extend(&job.windows);
             }
-            self.jobs.put(job);
+            self.jobs.put(job, self.input.rules());
         }
         self.note_touched(touched, Review::All);
         outdated.into_iter().for_each(|it| self.recall_outdated(*it));

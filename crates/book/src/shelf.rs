@@ -5,10 +5,12 @@ use std::borrow::Cow;
 use bytes::Bytes;
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
-use xorcast_input::Position;
-use xorcast_model::{Digest, JobStats, cbor};
+use xorcast_input::{Position, Rule, Rules};
+use xorcast_model::cbor::{self, Cbor};
+use xorcast_model::{Digest, JobStats};
 
 use crate::packed::Packed;
+use crate::pin_runs::PinRuns;
 use crate::stored::{List, Map};
 use crate::{Job, JobState, effort, is_query_id};
 
@@ -29,6 +31,32 @@ struct Page {
     job: Bytes,
     #[n(2)]
     is_compressed: bool,
+    /// The job comes with [`PinRuns`]. From cluster version 4 on.
+    #[n(3)]
+    has_runs: Option<bool>,
+}
+
+impl Page {
+    fn new(sql: Digest, content: &impl Cbor, has_runs: Option<bool>) -> Self {
+        let plain = cbor::encode(content);
+        let is_compressed = plain.len() > PLAIN_BYTES_MAX;
+        let job = if is_compressed { cbor::encode_compressed(content) } else { plain };
+        Self { sql, job, is_compressed, has_runs }
+    }
+
+    fn content<T: Cbor>(&self) -> T {
+        if self.is_compressed { cbor::decode_compressed(&self.job) } else { cbor::decode(&self.job) }
+            .expect("`pack` wrote it")
+    }
+
+    fn job(&self) -> Job {
+        if self.has_runs.is_none() {
+            return self.content();
+        }
+        let (mut job, runs): (Job, PinRuns) = self.content();
+        runs.restore(&mut job.pin);
+        job
+    }
 }
 
 /// Jobs go by the positions of their pins.
@@ -72,10 +100,9 @@ impl Shelf {
         if let Some(Shared(job)) = self.open.get(&position) {
             return Cow::Borrowed(job);
         }
-        let Page { sql, job, is_compressed } = &*self.pages.get(&position).expect("a job has this position");
+        let page = self.pages.get(&position).expect("a job has this position");
         effort::spend(effort::OF_A_JOB);
-        let job = if *is_compressed { cbor::decode_compressed(job) } else { cbor::decode(job) };
-        Cow::Owned(Job { sql: self.sql[sql].clone(), ..job.expect("`pack` wrote it") })
+        Cow::Owned(Job { sql: self.sql[&page.sql].clone(), ..page.job() })
     }
 
     pub fn with_stats(&self, position: Position) -> Job {
@@ -125,7 +152,7 @@ impl Shelf {
         ids.take_while(move |id| id.starts_with(prefix))
     }
 
-    pub fn put(&mut self, mut job: Job) {
+    pub fn put(&mut self, mut job: Job, rules: Rules) {
         job.since_pin = Default::default();
         job.set_place(None);
         let (position, is_new) = (job.pin.position, self.position(&job.id).is_none());
@@ -154,7 +181,7 @@ impl Shelf {
             self.positions.insert(job.id.clone(), position);
             self.ended.push_back(position);
         }
-        self.pack(job);
+        self.pack(job, rules);
         if self.ended.len() > RECENT_JOBS_MAX {
             self.ended.pop_front().and_then(|oldest| self.stats.remove(&oldest));
         }
@@ -170,7 +197,7 @@ impl Shelf {
     }
 
     /// Statistics that the job comes without stay as they are.
-    fn pack(&mut self, mut job: Job) {
+    fn pack(&mut self, mut job: Job, rules: Rules) {
         let position = job.pin.position;
         if let JobState::Committed(committed) = &mut job.state
             && committed.stats != JobStats::default()
@@ -181,9 +208,10 @@ impl Shelf {
         }
         let (sql, text) = (Digest::of(job.sql.as_bytes()), std::mem::take(&mut job.sql));
         self.sql.entry(sql).or_insert(text);
-        let plain = cbor::encode(&job);
-        let is_compressed = plain.len() > PLAIN_BYTES_MAX;
-        let job = if is_compressed { cbor::encode_compressed(&job) } else { plain };
-        self.pages.insert(position, Page { sql, job, is_compressed });
+        let page = match rules.has(Rule::PinsInRuns).then(|| PinRuns::take_from(&mut job.pin)).flatten() {
+            Some(runs) => Page::new(sql, &(job, runs), Some(true)),
+            None => Page::new(sql, &job, None),
+        };
+        self.pages.insert(position, page);
     }
 }

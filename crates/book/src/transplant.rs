@@ -50,7 +50,7 @@ impl State {
             }
             self.outputs.list(moved.output_objects());
             if moved != *job {
-                self.jobs.put(moved);
+                self.jobs.put(moved, self.input.rules());
             }
         }
         for mut volume in Vec::from_iter(self.volumes()) {

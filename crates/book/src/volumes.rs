@@ -211,7 +211,7 @@ impl State {
         {
             self.outputs.unlist(committed.output.parts.iter().map(|part| &part.object));
             (committed.output.parts, committed.moved) = (Vec::new(), Some(Moved { bytes, place: None }));
-            self.jobs.put(job);
+            self.jobs.put(job, self.input.rules());
         }
     }
 

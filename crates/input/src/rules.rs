@@ -85,6 +85,8 @@ pub enum Rule {
     PinnedDoubts,
     /// A client's change does nothing once another has been made to the same table, schedule, job or setting.
     OrderedRequests,
+    /// An ended job's lists of windows are stored as runs.
+    PinsInRuns,
 }
 
 impl Rule {
@@ -96,7 +98,7 @@ impl Rule {
             LoadDebts | StatedReach | Conflicts | SkippedRows | KnownShares | ConfirmedTables | DeclaredSources
             | ProvedStreams | RememberedInput | BackdatedLookups | ZonesOfResults | ThirdTableOptions | ShortPath
             | Warnings | FirstResults => Rules::V3,
-            OrderedRequests => Rules::V4,
+            OrderedRequests | PinsInRuns => Rules::V4,
             StatedAllClears | WholeExaminations | BoundedEntries | OrderedRecovery | PinnedDoubts => Rules::V4,
         }
     }

@@ -5,7 +5,7 @@ use xorcast_input::Rules;
 use xorcast_model::*;
 
 use crate::commands::*;
-use crate::roll_ups::{RESULTS, load, ranked, run, set, withdraw};
+use crate::roll_ups::{RESULTS, load, ranked, run, run_as, set, withdraw};
 
 const CHAIN: [&str; 3] = ["load", "forecast", "overload"];
 
@@ -143,4 +143,35 @@ fn a_batch_compares_the_results_that_its_jobs_share_once() {
     assert_eq!(state.windows_run("forecast").count(), 20);
     let (_, of_one) = effort_of(|| state.job(&scheduled_id("forecast", windows[0], 1)));
     assert!(to_make.max(to_apply) < 5 * of_one, "{to_make} and {to_apply}, where one comparison takes {of_one}");
+}
+
+#[test]
+fn what_a_job_leaves_for_ever_does_not_grow_with_its_lookback() {
+    const LOOKBACK: i64 = 1_200;
+    const JOBS: i64 = 200;
+    let mut history = after([load(nth(0)), set("forecast", &[RESULTS], nth(0), 900, LOOKBACK as u32 * 900)]);
+    for index in (0..LOOKBACK + JOBS).filter(|it| it % 97 != 0) {
+        // Some windows have two revisions, and some only a provisional one.
+        let chance = Digest::of(&index.to_le_bytes()).to_string().as_bytes()[0];
+        if chance <= b'1' {
+            apply(&mut history, [push(nth(index), file(0, index as u64))]);
+            run_as(&mut history, "load", nth(index), scheduled_id("load", nth(index), 1));
+        }
+        if chance != b'0' {
+            apply(&mut history, vouched(nth(index), index as u64));
+            run_as(&mut history, "load", nth(index), scheduled_id("load", nth(index), 1 + u32::from(chance == b'1')));
+        }
+    }
+    let [(old_bytes, old_pins), (bytes, pins)] = [Rules::V3, Rules::default()].map(|rules| {
+        let mut state = history.clone();
+        state.set_rules(rules);
+        let before = cbor::encode(&state).len();
+        let ids = Vec::from_iter((LOOKBACK..LOOKBACK + JOBS).map(|it| run(&mut state, "forecast", nth(it)).id));
+        let snapshot = cbor::encode(&state);
+        let state: State = cbor::decode(&snapshot).unwrap();
+        let pins = ids.iter().map(|id| state.job(id).unwrap().pin).map(|it| (it.results, it.gaps.results));
+        ((snapshot.len() - before) / JOBS as usize, Vec::from_iter(pins))
+    });
+    assert!(pins == old_pins && !pins[0].1[RESULTS].provisional.is_empty() && !pins[0].1[RESULTS].missing.is_empty());
+    assert!(bytes < 320 && old_bytes > 1_000, "{bytes} bytes for each job, and {old_bytes} by the old rules");
 }

@@ -59,7 +59,11 @@ pub fn ranked(state: &State, name: &str) -> RankedSchedule {
 
 /// Submits and commits a schedule's job.
 pub fn run(state: &mut State, name: &str, window: Window) -> Job {
-    let (of, id) = (ranked(state, name), format!("{name}@{window}.{}", state.position()));
+    run_as(state, name, window, format!("{name}@{window}.{}", state.position()))
+}
+
+pub fn run_as(state: &mut State, name: &str, window: Window, id: String) -> Job {
+    let of = ranked(state, name);
     let (range, tables, results) = (of.range(window), of.schedule.tables, of.reach.results);
     let (windows, schedule) = ([window].into(), Some(name.into()));
     let scheduled = Submission { windows, range, tables, results, schedule, provisional: true, ..submission(&id) };
