@@ -4,11 +4,14 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use xorcast_catalog::{Job, JobState, Position, RankedSchedule, Refusal, SCHEDULER, State};
-use xorcast_model::engine::OutputFormat;
+use xorcast_catalog::{Failed, Job, JobState, Position, RankedSchedule, Refusal, SCHEDULER, State};
+use xorcast_model::engine::{OUT_OF_MEMORY, OutputFormat};
 use xorcast_model::{JobError, Window};
 
 use crate::ResultColumns;
+
+/// Whether a large step fits depends on what else its box holds just then.
+const TRIES_WITHOUT_MEMORY_MAX: u32 = 3;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Ending {
@@ -16,7 +19,7 @@ pub(crate) enum Ending {
     Committed,
     /// Stopped by the scheduler, or with a schedule that has since been made again.
     Interrupted,
-    /// Its input could not be read at this time, or was stored again under it.
+    /// Its input could not be read at this time, or was stored again under it. Or boxes were short of memory.
     Unreadable(i64),
     /// Its query failed, or someone cancelled it.
     GivenUp,
@@ -72,6 +75,7 @@ impl<'a> History<'a> {
                 Ending::Interrupted
             }
             JobState::Cancelled(_) => Ending::GivenUp,
+            JobState::Failed(it) if self.may_find_memory(job) => Ending::Unreadable(it.unix_ms),
             JobState::Failed(it) => match &it.error {
                 JobError::Query(reason) if *reason != Refusal::InputExpired(job.id.clone()).to_string() => {
                     Ending::GivenUp
@@ -79,6 +83,16 @@ impl<'a> History<'a> {
                 _ => Ending::Unreadable(it.unix_ms),
             },
         }
+    }
+
+    /// Whether it lacked memory, and the window has tries left.
+    fn may_find_memory(&self, job: &Job) -> bool {
+        let lacked_memory = |job: &&Cow<Job>| match &job.state {
+            JobState::Failed(Failed { error: JobError::Query(reason), .. }) => reason.starts_with(OUT_OF_MEMORY),
+            _ => false,
+        };
+        let tries = self.jobs.iter().skip_while(|it| it.id != job.id).take_while(lacked_memory);
+        (1..TRIES_WITHOUT_MEMORY_MAX).contains(&tries.map(|it| it.attempt).sum())
     }
 
     /// The last job that tried the input with this query. A backfill that was given up says nothing of what the

@@ -1,4 +1,6 @@
 use xorcast_catalog::{Command, Position, ScheduleChange, Stamp, Traits, input};
+use xorcast_model::JobError;
+use xorcast_model::engine::EngineError;
 
 use crate::test_log::*;
 
@@ -161,4 +163,17 @@ fn a_window_whose_earlier_sql_reads_a_removed_schedule_is_named_until_a_backfill
     assert_eq!(log.0.stuck_windows()["join"], nth(1));
     log.backfill("join", 1);
     assert!(log.0.stuck_windows().is_empty() && log.is_final("join", 1));
+}
+
+#[test]
+fn a_window_whose_job_lacked_memory_gets_three_tries() {
+    let (mut log, mut tries) = (Log::new(1, &[]), 0);
+    log.set("s", &[LOAD], 1, 900, 0);
+    for unix_ms in (0..6).map(|it| NOW_UNIX_MS + it * 6_000) {
+        let Some(job) = log.start(unix_ms) else { continue };
+        let (attempt, error) = (log.0.job(&job).unwrap().attempt, EngineError::Memory("a step".into()).to_string());
+        log.apply(Command::Fail { job, attempt, error: JobError::Query(error), unix_ms });
+        tries += 1;
+    }
+    assert_eq!(tries, 3);
 }
