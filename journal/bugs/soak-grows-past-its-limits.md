@@ -10,6 +10,18 @@
 | b601c87a | 60 | 0.48 MB | 1.1 MB |
 | a2e7d2a3 | 180 | 0.51 MB | 1.7 MB |
 
-**Cause.** Not found. On disk, live notes go only with their file, which spans half an hour, and that is much of so short a day. In memory, bounded caches may still be filling. That was not shown.
+**Cause.** Sampled heap profiles of 6 x 8 boxes, over 96 windows of 5 s with two boxes faulty, named two. A plain run beside it rose by 0.47 MB on the median other box, by 1.19 on a voter (0.78 allowed), and by 0.35 in the snapshot (0.20 allowed).
 
-**Open.** No fix was tried, and the limits are unchanged. The run takes too long for CI, so no test there shows it.
+| What | Rise, kB | Bound |
+|---|---|---|
+| Results that were read from volumes, with their neighbours | 141 on the median box | 24 MiB and 30 minutes, outside the budget |
+| The files of expired windows, which voters remember so that one that comes again is known | About 650 on a voter. The snapshot grew by 200 bytes for each file | 131,072 for a table, of which 65,536 are unsealed |
+
+Most of the rest was the state of windows whose jobs were behind, as the machine's load passed 1,000 that evening.
+
+**Fix.** Such results go after 30 s without use, and the whole cache gives way when the box is short of memory.
+
+**Test.** `members_lapse_soon_and_all_gives_way_to_a_shortage` in `crates/node/src/archive/cache.rs`.
+
+**Open.** The run allows a voter 3 kB for each result and nothing for files, and its day is too short to reach their bound. So it fails wherever a window has more than about 15 files for each result.
+The limits are unchanged. To seal a window when it expires would leave 11 bytes a file, and was not tried. The run takes too long for CI, so no test there shows it.

@@ -6,12 +6,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use xorcast_archive::Index;
-use xorcast_model::{Digest, Object};
+use xorcast_model::{Digest, MemoryBudget, Object};
 use xorcast_vault::Contents;
 
 const BYTES_MAX: usize = 24 << 20;
+const UNUSED_TIME_MAX: Duration = Duration::from_secs(30 * 60);
+/// Most members are only the neighbours of one that was asked for, and serve a reader who goes on at once.
+const UNUSED_MEMBER_TIME_MAX: Duration = Duration::from_secs(30);
 const ENTRY_BYTES: usize = 128;
 /// With its lists of boxes.
 const OBJECT_BYTES: usize = 384;
@@ -104,8 +107,41 @@ impl Cache {
         }
     }
 
-    /// Or every box that was once asked would keep them for ever.
-    pub(super) fn forget_unused(&self, unused_for: Duration) {
-        self.entries.lock().drop_while(|_, used_at| used_at.elapsed() > unused_for);
+    /// It gives way when the box is short of memory, and forgets what is no longer used.
+    pub(super) async fn keep_within(self: Arc<Self>, budget: MemoryBudget) {
+        budget.add_cache(xorcast_model::Cache::IdleCopies, &self, Self::evict);
+        loop {
+            sleep(UNUSED_MEMBER_TIME_MAX / 2).await;
+            let entries = &mut *self.entries.lock();
+            entries.drop_while(|_, used_at| used_at.elapsed() > UNUSED_TIME_MAX);
+            let unused = entries.by_use.iter().take_while(|(used_at, _)| used_at.elapsed() > UNUSED_MEMBER_TIME_MAX);
+            for key in Vec::from_iter(unused.map(|it| it.1).filter(|it| matches!(it, Key::Member(..)))) {
+                entries.take(key);
+            }
+        }
+    }
+
+    fn evict(&self, bytes: usize) -> usize {
+        let entries = &mut *self.entries.lock();
+        let before = entries.bytes;
+        entries.drop_while(|left, _| before - left < bytes);
+        before - entries.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn members_lapse_soon_and_all_gives_way_to_a_shortage() {
+        let (cache, budget) = (Arc::<Cache>::default(), MemoryBudget::new(0));
+        let (member, sifted) = (Key::Member(Digest::default(), 0), Key::Sifted(Digest::default()));
+        tokio::spawn(cache.clone().keep_within(budget.clone()));
+        cache.put(member, Value::Member("text".into()));
+        cache.put(sifted, Value::Sifted(["rows".into()].into()));
+        sleep(2 * UNUSED_MEMBER_TIME_MAX).await;
+        assert!(cache.get(member).is_none() && cache.get(sifted).is_some());
+        assert!(budget.reclaim_spares(1) > 0 && cache.get(sifted).is_none());
     }
 }

@@ -20,7 +20,6 @@ const WEIGHT_MAX: u64 = 88 << 20;
 const FETCHES_AT_ONCE_MAX: usize = 4;
 const ROOM_TRIES_MAX: usize = 100;
 const ROOM_RETRY_DELAY: Duration = Duration::from_millis(200);
-const CACHE_AGE_MAX: Duration = Duration::from_secs(30 * 60);
 
 #[derive(Encode, Decode)]
 pub(super) struct Order {
@@ -46,13 +45,7 @@ pub(super) fn serve(node: &Node) {
             cbor::encode::<Written>(&written.await.map_err(|error| error.message))
         }
     });
-    let cache = node.volumes.clone();
-    node.spawn(async move {
-        loop {
-            sleep(CACHE_AGE_MAX / 4).await;
-            cache.forget_unused(CACHE_AGE_MAX);
-        }
-    });
+    node.spawn(node.volumes.clone().keep_within(node.scratch.budget().clone()));
 }
 
 impl Node {
