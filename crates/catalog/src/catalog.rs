@@ -53,7 +53,8 @@ impl Shared {
         latest.take_if(|(term, _)| *term < log.term());
         let at_opening = || (log.term(), Arc::new(log.state(|Machine(state, _)| Interest::at_opening(state))));
         let interest = latest.get_or_insert_with(at_opening).1.clone();
-        Leadership { log, changed_results: self.changed_results.clone(), interest, manifests: self.manifests.clone() }
+        let (changed_results, manifests) = (self.changed_results.clone(), self.manifests.clone());
+        Leadership { log, changed_results, interest, manifests, cpu: self.log.context.cpu.in_background() }
     }
 
     async fn tend_holders(self: Arc<Self>, mut changed: mpsc::Receiver<Owner>) {

@@ -7,6 +7,8 @@ use tokio::sync::mpsc;
 use xorcast_model::cbor;
 
 use crate::machine::{Machine, Verdict};
+use xorcast_model::Cpu;
+
 use crate::manifests::{Manifests, needed_for};
 use crate::{Applied, Command, Interest, Owner, RecoveryChange, Result, State, is_query_id};
 
@@ -18,6 +20,8 @@ pub struct Leadership {
     pub(crate) changed_results: mpsc::Sender<Owner>,
     pub interest: Arc<Interest>,
     pub manifests: Arc<Manifests>,
+    /// Where it studies. Work without a rank is background work.
+    pub(crate) cpu: Cpu,
 }
 
 impl Deref for Leadership {
@@ -35,6 +39,16 @@ impl DerefMut for Leadership {
 }
 
 impl Leadership {
+    /// The same, with the rank of these threads.
+    pub fn on(&self, cpu: Cpu) -> Self {
+        Self { cpu, ..self.clone() }
+    }
+
+    /// For what a client has asked, and may take long.
+    pub fn for_queries(&self) -> Self {
+        self.on(self.cpu.for_queries())
+    }
+
     /// Everything committed so far, unless another box has taken over unnoticed. The log waits for `read`.
     pub fn state<T>(&self, read: impl FnOnce(&State) -> T) -> T {
         self.log.state(|Machine(state, _)| read(state))
@@ -44,7 +58,7 @@ impl Leadership {
     /// looks at files needs [`Self::study_files`].
     pub async fn study<T: Send + 'static>(&self, read: impl FnOnce(&State) -> T + Send + 'static) -> T {
         let mut state = self.state(State::clone);
-        self.context.cpu.planning(move || state.study(read)).await
+        self.cpu.planning(move || state.study(read)).await
     }
 
     /// Never forwarded, so a leader that has been replaced commits nothing.

@@ -121,14 +121,6 @@ impl Leadership {
         &self,
         read: impl Fn(&WithFiles<'_>) -> T + Send + Sync + 'static,
     ) -> Result<T> {
-        self.study_files_on(&self.context.cpu, read).await
-    }
-
-    pub(crate) async fn study_files_on<T: Send + 'static>(
-        &self,
-        cpu: &xorcast_model::Cpu,
-        read: impl Fn(&WithFiles<'_>) -> T + Send + Sync + 'static,
-    ) -> Result<T> {
         let (mut state, read, mut fetched, mut bytes) = (self.state(State::clone), Arc::new(read), Vec::new(), 0);
         loop {
             let read = read.clone();
@@ -136,7 +128,7 @@ impl Leadership {
                 fetched.into_iter().for_each(|(manifest, sealed)| state.unseal(&manifest, sealed));
                 (state.study(|it| it.with_files(&*read)), state)
             };
-            let ((answer, needed), unsealed) = cpu.planning(run).await;
+            let ((answer, needed), unsealed) = self.cpu.planning(run).await;
             if needed.is_empty() {
                 return Ok(answer);
             }

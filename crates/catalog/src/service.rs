@@ -25,6 +25,7 @@ type Answer<T> = Result<T, NoAnswer>;
 pub async fn answer(shared: Arc<Shared>, from: NodeId, request: Request) -> Bytes {
     let shared = &*shared;
     let opening = |log| Leadership {
+        cpu: shared.log.context.cpu.in_background(),
         log,
         changed_results: shared.changed_results.clone(),
         interest: Arc::default(),
@@ -80,9 +81,8 @@ async fn read(shared: &Shared, query: Read) -> Answer<(Reply, Coded<LeaderId>)> 
     let answer = match at_once.filter(|(_, missed)| missed.is_empty()) {
         Some((answer, _)) => Ok(answer),
         None => {
-            let cpu = &leadership.context.cpu;
-            let cpu = if query.is_a_survey() { cpu.for_queries() } else { cpu.clone() };
-            leadership.study_files_on(&cpu, move |state| query.clone().answer(state)).await
+            let leadership = if query.is_a_survey() { leadership.for_queries() } else { leadership };
+            leadership.study_files(move |state| query.clone().answer(state)).await
         }
     };
     let reply = match answer {

@@ -29,12 +29,12 @@ impl Node {
     }
 
     pub fn ingester(&self) -> Ingester {
-        let Self { link, vault, catalog, cpu, engine, scratch, ingest_turns: turns, live, .. } = self.clone();
+        let Self { link, vault, catalog, intake: cpu, engine, scratch, ingest_turns: turns, live, .. } = self.clone();
         Ingester {
             link,
             vault,
             catalog,
-            cpu: cpu.for_intake(),
+            cpu,
             engine,
             scratch,
             turns,
@@ -59,6 +59,7 @@ pub(crate) async fn run_schedules(node: Node) {
         coordinating: Default::default(),
     };
     let duties = async |lead: Leadership| {
+        let for_rounds = lead.on(node.cpu.clone());
         let tally = |job, coverage| {
             let node = node.clone();
             async move { node.tally_in_reach(&job, &coverage).await }
@@ -69,7 +70,7 @@ pub(crate) async fn run_schedules(node: Node) {
         };
         // Unboxed, they are moved about as one, and that took three quarters of a thread's stack.
         tokio::join!(
-            Box::pin(scheduler.run(&lead)),
+            Box::pin(scheduler.run(&for_rounds)),
             Box::pin(retention::keep(&node, lead.clone())),
             Box::pin(node.live.brief(&lead, tally, read)),
             Box::pin(node.keep_examining(&lead)),

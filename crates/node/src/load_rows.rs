@@ -67,7 +67,7 @@ impl Node {
         let (engine, definition, scratch) = (self.engine.clone(), table.definition.clone(), self.scratch.clone());
         // A long statement is one piece of work, which must hold up neither a schedule nor fresh readings.
         let cpu =
-            if cells.pieces.len() > SHORT_STATEMENT_PIECES { self.cpu.in_background() } else { self.cpu.for_intake() };
+            if cells.pieces.len() > SHORT_STATEMENT_PIECES { self.cpu.in_background() } else { self.intake.clone() };
         let read = move || {
             let mut rows = Vec::new();
             let mut keep = |piece| Ok(scratch.keep(piece).map(|it| rows.push(it))?);
@@ -139,7 +139,7 @@ impl Node {
         let is_one_file = first.len() == rows.len();
         let cuts = if is_one_file { statements(rows).map(|it| it.bytes / PIECE_BYTES).sum() } else { 0 };
         let in_any_batches = async |additions: Vec<Digest>, cuts| {
-            let contents = self.cpu.for_intake().heavy(move || in_other_batches(&additions, cuts)).await;
+            let contents = self.intake.heavy(move || in_other_batches(&additions, cuts)).await;
             self.known_content(table, source, id, contents).await
         };
         match in_any_batches(self.file_of(&table.definition, first).await?.1, cuts).await? {
@@ -195,7 +195,7 @@ impl Node {
             })?;
             Ok((file.finish()?, additions))
         };
-        if is_long { self.cpu.in_background() } else { self.cpu.for_intake() }.heavy(join).await
+        if is_long { self.cpu.in_background() } else { self.intake.clone() }.heavy(join).await
     }
 }
 

@@ -42,7 +42,10 @@ pub struct Node {
     pub catalog: Catalog,
     pub worker: Worker,
     pub live: xorcast_live::Live,
+    /// Work without a rank is a client's, and no schedule queues behind it.
     pub(crate) cpu: Cpu,
+    pub(crate) intake: Cpu,
+    pub(crate) first_cpu: Cpu,
     pub(crate) engine: Arc<dyn Engine>,
     pub(crate) sandbox: Option<Arc<dyn Sandbox>>,
     pub(crate) download_turns: Arc<crate::output::Turns>,
@@ -132,7 +135,9 @@ impl Node {
             catalog,
             worker,
             live,
-            cpu,
+            cpu: cpu.for_queries(),
+            intake: cpu.for_intake(),
+            first_cpu: cpu,
             engine,
             sandbox,
             download_turns: Arc::default(),
@@ -173,9 +178,9 @@ impl Node {
         crate::archive::start(&node);
         crate::backfill::start(&node);
         node.spawn(crate::live::keep_history(node.clone()));
-        crate::warnings::start(&node);
+        crate::warnings::start(&node.in_first_lane());
         crate::retention::serve(&node, disk.clone());
-        node.spawn(hosting::run_schedules(node.clone()));
+        node.spawn(hosting::run_schedules(node.in_first_lane()));
         node.spawn(node.live.clone().run());
         node.spawn(placement::run(node.clone()));
         crate::upgrade::start(&node);

@@ -92,7 +92,7 @@ async fn run_jobs(node: &Node, mut lead: Leadership) {
 }
 
 fn start(
-    mut node: Node,
+    node: Node,
     lead: Leadership,
     job: Job,
     is_background: bool,
@@ -100,9 +100,11 @@ fn start(
     is_inherited: bool,
     length_max: Option<Duration>,
 ) -> Started {
+    let mut node = if is_background { node.in_background() } else { node.in_first_lane() };
     if is_background {
-        (node.worker, node.cpu) = (node.worker.in_background(), node.cpu.in_background());
+        node.worker = node.worker.in_background();
     }
+    let lead = lead.on(node.cpu.clone());
     let ((is_suspended, watched), (waits, is_waiting)) = (watch::channel(false), watch::channel(false));
     let turn = Turn { is_suspended: watched, is_waiting: waits, length_max };
     let _task = AbortOnDropHandle::new(tokio::spawn(async move {

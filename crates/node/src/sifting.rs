@@ -222,7 +222,7 @@ impl Node {
         let fetches = Vec::from_iter(by_object.iter().map(|(place, chunks)| self.vault.fetch(objects[*place], chunks)));
         let (fetched, engine, Sieve { definition, values }) =
             (try_join_all(fetches).await?.concat(), self.engine.clone(), sieve.clone());
-        let rows = self.cpu.brief(move || engine.sift(&definition, &values, &fetched, bytes_max)).await?;
+        let rows = self.cpu.heavy(move || engine.sift(&definition, &values, &fetched, bytes_max)).await?;
         Ok(by_object.iter().flat_map(|(place, chunks)| chunks.iter().map(move |_| *place)).zip(rows).collect())
     }
 }

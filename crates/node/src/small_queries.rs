@@ -80,10 +80,9 @@ impl Node {
         if *is_pressed && self.link.airtime(self.link.grid().segment_of(self.link.id()), bytes) > PRESSED_AIRTIME_MAX {
             return Err(Error::unavailable("a schedule needs the air"));
         }
-        let node = self.on(self.cpu.for_queries());
-        let plan = node.plan_for_here(input.query.clone()).await?;
-        let sifted = Box::pin(node.sift_all(&input.query, &plan, listings)).await?;
-        let (pieces, conflicting_rows) = node.run_here_with(input, sifted, plan).await?;
+        let plan = self.plan_for_here(input.query.clone()).await?;
+        let sifted = Box::pin(self.sift_all(&input.query, &plan, listings)).await?;
+        let (pieces, conflicting_rows) = self.run_here_with(input, sifted, plan).await?;
         job.note_conflicts(conflicting_rows, self.catalog.rules());
         Ok(OutputFile {
             format: job.format,
@@ -98,9 +97,13 @@ impl Node {
         self.on(self.cpu.in_background())
     }
 
+    pub(crate) fn in_first_lane(&self) -> Self {
+        self.on(self.first_cpu.clone())
+    }
+
     pub(crate) fn on(&self, cpu: Cpu) -> Self {
         let mut node = self.clone();
-        node.cpu = cpu;
+        (node.intake, node.cpu) = (cpu.for_intake(), cpu);
         node
     }
 

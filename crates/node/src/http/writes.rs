@@ -169,7 +169,7 @@ impl FromRequest<Api> for Rows {
             };
         }
         let _turn = api.inflater.turn.lock().await;
-        let body = api.node.cpu.brief(move || inflate(&body)).await?;
+        let body = api.node.cpu.decoding(move || inflate(&body)).await?;
         let charge = api.inflater.memory.clone().try_acquire_many_owned(body.len() as u32);
         let charge = charge.map_err(|_| Error::unavailable("this box holds too many long requests: ask again"))?;
         Ok(Self { body: body.into(), headers, _charge: Some(charge) })

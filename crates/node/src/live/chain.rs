@@ -49,6 +49,8 @@ pub(crate) struct Chains {
     turn: tokio::sync::Mutex<()>,
     /// By the digest of all that each depends on.
     made: parking_lot::Mutex<VecDeque<(Digest, Instant, Arc<Made>)>>,
+    /// Or each who asks at once would make a sheet of their own.
+    reading: tokio::sync::Mutex<()>,
 }
 
 /// Where a window's rows come from.
@@ -168,6 +170,7 @@ impl Node {
         let question = Question { schedule: of.name.clone(), window: Some(window) };
         let figures = self.live.figures(question, None, Duration::ZERO).await?;
         let digest = Digest::of(figures.label.id.as_bytes());
+        let _turn = self.chains.reading.lock().await;
         match self.chains.find(digest) {
             Some(made) => Ok(made),
             None => self.finish(setting, of, digest, figures, None).await,

@@ -64,12 +64,12 @@ impl Node {
             bytes += made.sheet.csv.len() as u64;
             inputs.insert(table.clone(), [(made.figures.label.window, Some(Rows::Live(made)))].into());
         }
-        let (node, briefing) = (self.on(self.cpu.for_queries()), self.live.briefing());
+        let briefing = self.live.briefing();
         let lookups = query.tables.iter().filter_map(|it| briefing.lookups.get(&it.name)).flatten();
         bytes += lookups.flat_map(|it| &it.objects).map(|it| it.bytes).sum::<u64>();
         let _room = self.query_room.turn_for(bytes).await;
-        let (tables, plan) = (query.tables.clone(), node.plan(Query { sql: outline.sql, ..query }).await?);
-        let (pieces, _) = node.run_over(&briefing, plan, tables, &inputs, Default::default()).await?;
+        let (tables, plan) = (query.tables.clone(), self.plan(Query { sql: outline.sql, ..query }).await?);
+        let (pieces, _) = self.run_over(&briefing, plan, tables, &inputs, Default::default()).await?;
         let file = OutputFile {
             format: request.format,
             is_provisional: true,

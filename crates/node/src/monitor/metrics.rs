@@ -56,7 +56,7 @@ impl Node {
             write_slots(&mut page, &slots::recent(state, now_unix_ms));
             page.0
         };
-        Ok(lead.study(finish).await)
+        Ok(lead.for_queries().study(finish).await)
     }
 
     fn write_own(&self, page: &mut Page) -> Result<()> {

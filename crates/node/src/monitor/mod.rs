@@ -30,7 +30,7 @@ pub(crate) fn serve(node: &Node) {
         let (lead, now_unix_ms) = (own.leadership(), (own.clock)());
         async move {
             let Some(lead) = lead else { return wire::encode(&None::<Vec<Slot>>) };
-            wire::encode(&Some(lead.study(move |state| slots::recent(state, now_unix_ms)).await))
+            wire::encode(&Some(lead.for_queries().study(move |state| slots::recent(state, now_unix_ms)).await))
         }
     });
     let own = node.clone();

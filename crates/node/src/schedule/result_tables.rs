@@ -15,12 +15,13 @@ use tokio::sync::watch;
 use xorcast_catalog::Bundle;
 use xorcast_ingest::{Filled, PUTS_AT_ONCE_MAX, Packer};
 use xorcast_job::JobSpec;
-use xorcast_model::engine::{Query, QueryTable};
+use xorcast_model::engine::{Plan, Query, QueryTable};
 use xorcast_model::{Blob, Digest, JobError, Object, Window, cbor, wire};
 use xorcast_net::Class;
 use xorcast_vault::{OBJECT_CHUNKS_MAX, Purpose};
 
 use super::result_rows::{Fetched, Reading};
+use super::share_column::in_slices;
 use crate::services::STORE_RESULTS;
 use crate::{Error, ErrorKind, Node, Result};
 
@@ -62,7 +63,12 @@ pub(super) fn serve(node: &Node) {
     node.link.serve(STORE_RESULTS, move |_, request| {
         let node = server.clone();
         async move {
-            let stored = async { node.store_results(cbor::decode(&request).map_err(Error::unavailable)?).await };
+            let stored = async {
+                let request: StoreResults = cbor::decode(&request).map_err(Error::unavailable)?;
+                if request.is_background { node.in_background() } else { node.in_first_lane() }
+                    .store_results(request)
+                    .await
+            };
             wire::encode::<Stored>(&stored.await.map_err(job_error))
         }
     });
@@ -191,11 +197,22 @@ impl Node {
         self.store_results(request).await.map_err(job_error)
     }
 
-    async fn store_results(
+    async fn store_results(&self, StoreResults { job, query, table, results, .. }: StoreResults) -> Result<Rows> {
+        let (plan, mut all) = (self.plan(query).await?, Rows::default());
+        for rows in in_slices(results, |slice| self.store_slice(job, plan.clone(), table.clone(), slice)).await? {
+            all.objects.extend(rows.objects);
+            all.loose_chunks.extend(rows.loose_chunks);
+        }
+        Ok(all)
+    }
+
+    async fn store_slice(
         &self,
-        StoreResults { job, is_background, query, table, results }: StoreResults,
+        job: Digest,
+        plan: Arc<dyn Plan>,
+        table: QueryTable,
+        results: Vec<Bundle>,
     ) -> Result<Rows> {
-        let plan = self.plan(query).await?;
         let reading = Arc::new(Reading::new(table, Some(plan.clone())));
         let fetched = self.fetch_bundles(&reading, results).await?;
         let (sender, filled) = mpsc::unbounded();
@@ -204,7 +221,7 @@ impl Node {
             reading.read(fetched, &*plan, &false.into(), &mut |chunk| packer.push(chunk))?;
             Ok::<_, Error>(packer.flush().map(|()| packer.total_bytes)?)
         };
-        let bytes = if is_background { self.cpu.in_background() } else { self.cpu.clone() }.heavy(read).await?;
+        let bytes = self.cpu.heavy(read).await?;
         if bytes <= LOOSE_BYTES_MAX {
             return Ok(Rows { loose_chunks: self.load(filled.concat().await).await?, ..Rows::default() });
         }

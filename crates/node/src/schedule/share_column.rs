@@ -21,6 +21,8 @@ const FETCHES_AT_ONCE_MAX: usize = 64;
 const KEYS_MAX: usize = 200_000;
 /// Of keys in results, which is about 50 MB.
 const COUNTS_MAX: usize = 2_000_000;
+const TOO_MANY_COUNTS: &str =
+    "missing_share would need the counts of too many keys: name some, or leave that column out";
 
 pub(super) struct Shares {
     engine: Arc<dyn Engine>,
@@ -73,9 +75,7 @@ impl Counts {
         }
         match self.total {
             ..=COUNTS_MAX => Ok(()),
-            _ => Err(Error::invalid(
-                "missing_share would need the counts of too many keys: name some, or leave that column out",
-            )),
+            _ => Err(Error::invalid(TOO_MANY_COUNTS)),
         }
     }
 
@@ -173,6 +173,27 @@ fn only(bundles: &[Bundle], is_needed: impl Fn(Edition) -> bool) -> Vec<Bundle> 
         (!results.is_empty()).then(|| Bundle { store: store.clone(), results, bytes: *bytes })
     });
     needed.collect()
+}
+
+/// Has `read` take these results in as few slices as their counts allow. A volume may have more than can be held, the
+/// more so if its members are judged by results that lie elsewhere.
+pub(super) async fn in_slices<T, F>(bundles: Vec<Bundle>, read: impl Fn(Vec<Bundle>) -> F) -> Result<Vec<T>>
+where
+    F: Future<Output = Result<T>>,
+{
+    let all = Vec::from_iter(Bundle::all_of(&bundles));
+    let (mut rest, mut results_max, mut done) = (&all[..], all.len(), Vec::new());
+    while !rest.is_empty() {
+        let (slice, later) = rest.split_at(results_max.min(rest.len()));
+        match read(only(&bundles, |it| slice.binary_search(&it).is_ok())).await {
+            Err(error) if error.message == TOO_MANY_COUNTS && slice.len() > 1 => results_max = slice.len().div_ceil(2),
+            outcome => {
+                done.push(outcome?);
+                rest = later;
+            }
+        }
+    }
+    Ok(done)
 }
 
 fn counts_in_parquet(engine: &dyn Engine, file: &ResultFile, coverage: &Coverage) -> Result<Option<Vec<u8>>> {
@@ -325,5 +346,27 @@ mod tests {
             counts.add(&coverage, format!("k,n\n{text}").as_bytes(), &|_| (Window::UNTIMED, revision)).unwrap();
         }
         assert_eq!([1, 2].map(|revision| counts.of(b"1", (Window::UNTIMED, revision))), [Some(7), None]);
+    }
+
+    #[tokio::test]
+    async fn a_volume_with_too_many_counts_is_read_in_slices_that_have_each_result_once() {
+        let result = |index: u32| xorcast_catalog::Bundled {
+            window: Window { start_unix_s: i64::from(index) * 900 },
+            revision: 1,
+            member: index,
+            is_provisional: false,
+            dropped_columns: Vec::new(),
+        };
+        let store = xorcast_catalog::Store::Volume(Vec::new());
+        let volume = Bundle { store, results: (0..10).map(result).collect(), bytes: 0 };
+        let read_up_to = |results_max: usize| {
+            in_slices(vec![volume.clone()], move |slice: Vec<Bundle>| async move {
+                let members = Vec::from_iter(slice[0].results.iter().map(|it| it.member));
+                if members.len() > results_max { Err(Error::invalid(TOO_MANY_COUNTS)) } else { Ok(members) }
+            })
+        };
+        assert_eq!(read_up_to(10).await.unwrap().len(), 1);
+        assert_eq!(read_up_to(4).await.unwrap(), [vec![0, 1, 2], vec![3, 4, 5], vec![6, 7, 8], vec![9]]);
+        assert!(read_up_to(0).await.is_err());
     }
 }

@@ -1,14 +1,18 @@
 //! Which jobs have the grid, and that none starves.
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::join_all;
-use xorcast_model::Window;
+use futures::FutureExt;
+use futures::future::{join, join_all};
+use tokio::time::timeout;
+use xorcast_model::{Cpu, Grid, Window};
+use xorcast_net::sim::Network;
 use xorcast_node::api::{JobState, Phase, SetSchedule, Submit};
-use xorcast_node::{Delivery, Node};
+use xorcast_node::{Delivery, Node, Parts};
 
-use crate::output;
 use crate::site::*;
+use crate::{ingest, output, parts, start_all};
 
 #[tokio::test(start_paused = true)]
 async fn analysts_jobs_stop_for_a_new_window_and_then_finish() {
@@ -163,4 +167,34 @@ async fn a_schedule_keeps_its_deadline_while_a_higher_one_waits_for_a_busy_box()
     site.until_after_close(20_000).await;
     assert_eq!(site.ended(&format!("quick@{}", window(0)), 0).await.state, JobState::Committed);
     assert!(started_after_close_ms(&site.job(0, "", 20).await) >= 29_000);
+}
+
+/// On real threads, since simulated work has no queues.
+#[tokio::test]
+async fn no_request_of_a_client_takes_the_first_schedules_threads() {
+    let network = Network::new(Grid::uniform(1, 3), 0);
+    let cpus = [(); 3].map(|()| Cpu::with_threads(1));
+    let nodes =
+        start_all(&network, |id| Parts { cpu: cpus[usize::from(id.0)].clone(), ..parts(&network, id, 1) }).await;
+    ingest(&nodes[0], window(0), "a", &rows(0)).await.unwrap();
+    let windows = vec![window(0).to_string()];
+    let job = Submit { job_id: "j".into(), sql: "sort t".into(), windows, provisional: true, ..Submit::default() };
+    let gate = Arc::new(OnceLock::new());
+    let wait = || {
+        let gate = gate.clone();
+        move || *gate.wait()
+    };
+    let held = join_all(cpus.iter().map(|cpu| join(cpu.planning(wait()), cpu.heavy(wait()))));
+    let requests = async {
+        nodes[1].submit("analyst", job).await.unwrap();
+        for node in &nodes {
+            node.metrics().await.unwrap();
+            node.slots().await.unwrap();
+            node.jobs(None, 10).await.unwrap();
+            node.job("j", Duration::from_millis(10)).await.unwrap();
+            node.result("s", None, true).await.unwrap_err();
+        }
+    };
+    let (_, answered) = join(held, timeout(Duration::from_secs(30), requests).inspect(|_| gate.set(()).unwrap())).await;
+    answered.expect("a request waits for the first schedule's threads");
 }

@@ -104,9 +104,9 @@ async fn queries_of_a_live_result_wait_before_they_load_their_input() {
     }
     site.ok("ingest --cluster c --node n000 --table notes notes.csv");
     site.ok(&format!("ingest --cluster c --node n000 --table r --window {window} a.csv"));
-    site.write("s.sql", "SELECT k FROM r JOIN notes USING (k)");
-    site.ok(&format!("schedule set --cluster c --name s --sql s.sql --from {window}"));
-    let query = json!({ "sql": "SELECT count(note) AS n FROM live.s, notes", "provisional": true });
+    site.write("s.sql", "SELECT k, count(ts) AS n FROM notes LEFT JOIN r USING (k) GROUP BY 1");
+    site.ok(&format!("schedule set --cluster c --name s --sql s.sql --from {window} --key k --count n"));
+    let query = json!({ "sql": "SELECT count(note) AS n FROM live.s JOIN notes USING (k)", "provisional": true });
     let ask = || call(&site, "analyst", "post", "/v1/sql", &query);
     eventually("there is a live result", || {
         site.command("schedule live --cluster c --name s --output out.csv").output().unwrap().status.success()
