@@ -17,6 +17,7 @@ mod readings;
 mod receipts;
 mod recovery;
 mod repeats;
+mod room;
 mod set_aside_rows;
 mod sources;
 mod streams;

@@ -152,3 +152,16 @@ async fn a_caller_that_is_paused_for_a_while_still_gets_its_replies() {
     rig.network.resume(NodeId(2));
     assert!(join_all(calls).await.into_iter().all(|reply| reply.unwrap().is_ok()));
 }
+
+/// The boxes of a segment that all take in large files at once, beside a keeper that is slow.
+#[tokio::test(start_paused = true)]
+async fn known_issue_requests_that_are_being_served_have_no_limit_in_bytes() {
+    let (rig, file) = (Rig::new(1, 13).await, noise(3 << 20));
+    let (runs, _) = serve_slowly(&rig.links[0], 3_600_000);
+    let puts =
+        rig.links[1..].iter().flat_map(|it| [it; 4]).map(|it| it.call(NodeId(0), OWN, Class::Plain, file.clone()));
+    tokio::select! {
+        _ = join_all(puts) => panic!("no handler ends"),
+        () = sleep_ms(60_000) => assert_eq!(runs.load(Relaxed) * 3, 144, "MiB, where 112 may be on their way in"),
+    }
+}
