@@ -20,6 +20,7 @@
 Most of the rest was the state of windows whose jobs were behind, as the machine's load passed 1,000 that evening.
 
 **Fix.** Such results go after 30 s without use, and the whole cache gives way when the box is short of memory.
+In one more such day the median other box rose by 0.045 MB, which passes. The machine was calmer then, which will have helped too. The median voter rose by 1.19 MB again, where 0.81 was allowed, and the log's peak by 56%.
 
 **Test.** `members_lapse_soon_and_all_gives_way_to_a_shortage` in `crates/node/src/archive/cache.rs`.
 
