@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
-use xorcast_model::NodeId;
+use xorcast_model::{NodeId, SegmentId};
 use xorcast_net::{Class, Link};
 
 use crate::context::Context;
@@ -15,7 +15,7 @@ use crate::message::{NoAnswer, Request};
 use crate::reach;
 
 /// Some may be faulty, so the best answer counts.
-const WATCHERS: usize = 3;
+pub const WATCHERS: usize = 3;
 const ECHOES_AT_ONCE: usize = 2;
 /// Beyond the calm round trip. The calendar's own bursts add less, and a full queue twice as much.
 const QUEUE_MIN: Duration = Duration::from_millis(50);
@@ -59,16 +59,27 @@ pub async fn round_trip(context: &Context) -> Duration {
     context.link.on_own_thread(echo).await
 }
 
+/// Whether the segment has other boxes, and none of a few answers at all.
+pub async fn is_silent(context: &Context, segment: SegmentId) -> bool {
+    let (link, class, limit) = (context.link.clone(), context.class_of_consensus(), context.pace.stretch(ANSWER_WAIT));
+    let has_others = link.grid().nodes_on(segment).any(|node| node != link.id());
+    let echo = async move { quickest_echo(&link, &boxes_up_on(&link, segment, None, WATCHERS), class, limit).await };
+    has_others && context.link.on_own_thread(echo).await >= limit
+}
+
 async fn quickest_echo(link: &Link, nodes: &[NodeId], class: Class, limit: Duration) -> Duration {
     let echoes = FuturesUnordered::from_iter(nodes.iter().map(|&node| reach::echo(link, node, class, &[])));
     let began = Instant::now();
     if timeout(limit, echoes.any(ready)).await == Ok(true) { began.elapsed() } else { limit }
 }
 
-/// Those that are up and follow this box, so that different boxes choose different ones.
 fn neighbours(link: &Link, except: Option<NodeId>, count: usize) -> Vec<NodeId> {
-    let (grid, me) = (link.grid(), link.id());
-    let mut others = Vec::from_iter(grid.segment_of(me).into_iter().flat_map(|it| grid.nodes_on(it)));
+    link.grid().segment_of(link.id()).map_or_else(Vec::new, |own| boxes_up_on(link, own, except, count))
+}
+
+/// Those that follow this box, so that different boxes choose different ones.
+pub fn boxes_up_on(link: &Link, segment: SegmentId, except: Option<NodeId>, count: usize) -> Vec<NodeId> {
+    let (mut others, me) = (Vec::from_iter(link.grid().nodes_on(segment)), link.id());
     others.retain(|&node| node != me && Some(node) != except && link.is_up(node));
     others.sort_by_key(|&node| (node < me, node));
     others.truncate(count);

@@ -1,7 +1,6 @@
 //! Shows [`crate::tenure`] how the leader fares, and carries out what it decides.
 
 use std::pin::pin;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, OptionFuture};
@@ -16,9 +15,9 @@ use crate::context::Context;
 use crate::message::{NoAnswer, Request};
 use crate::raft::{Vote, pulse};
 use crate::relief::{self, VOTERS_ASKED};
-use crate::tenure::{Fault, RECOVERY_MAX, Signs, Step, Tenure};
+use crate::tenure::{Fault, RECOVERY_MAX, Signs, Step, Tenure, Trouble};
 use crate::voter::Voter;
-use crate::{crowding, reach};
+use crate::{crowding, fitness, reach};
 
 const TAKE_OVER_MAX: Duration = Duration::from_secs(4);
 const ANSWER_WAIT: Duration = Duration::from_millis(700);
@@ -29,8 +28,21 @@ const SOUND_TIMINGS_MIN: u32 = 4;
 struct Memory {
     /// The least round trip to its neighbours.
     near: Duration,
-    /// When it last seemed slow to itself, and what a sound reach took then.
-    lagged: Option<(Instant, Duration)>,
+    /// Unless a timing has since found nothing wrong.
+    lag: Option<Lag>,
+}
+
+/// When a leader last seemed slow to itself.
+struct Lag {
+    at: Instant,
+    trouble: Trouble,
+    sound_reach: Duration,
+}
+
+impl Lag {
+    fn now(trouble: Trouble, tenure: &Tenure) -> Self {
+        Self { at: Instant::now(), trouble, sound_reach: tenure.sound_reach() }
+    }
 }
 
 enum Outcome {
@@ -40,11 +52,11 @@ enum Outcome {
 
 /// Returns when this box leads and must step down.
 pub async fn run(context: &Context, voter: &Voter) {
-    let (mut vote, mut memory) = (None, Memory { near: Duration::MAX, lagged: None });
+    let (mut vote, mut memory) = (None, Memory { near: Duration::MAX, lag: None });
     loop {
         let term = async {
             let Some(vote) = vote else {
-                report_recovery(context, voter, memory.lagged.take()).await;
+                report_recovery(context, voter, memory.lag.take()).await;
                 memory.near = memory.near.min(crowding::round_trip(context).await);
                 std::future::pending().await
             };
@@ -62,30 +74,42 @@ pub async fn run(context: &Context, voter: &Voter) {
 
 async fn watch(context: &Context, voter: &Voter, vote: Vote, memory: &mut Memory) {
     *voter.wish.lock() = None;
-    voter.has_predecessor_recovered.store(false, Ordering::Relaxed);
+    *voter.predecessor_recovered_from.lock() = None;
     let accepted_at = voter.accepted_offer_at.lock().take();
     let has_relieved = accepted_at.is_some_and(|at| at.elapsed() < context.pace.stretch(TAKE_OVER_MAX));
     let predecessor = voter.machine.applied().map(|it| it.leader_id.node_id).filter(|&it| it != context.link.id());
     let mut tenure = Tenure::new(context.pace, has_relieved, Instant::now());
     let (mut errand, mut near) = (None::<BoxFuture<_>>, pin!(crowding::round_trip(context).fuse()));
+    let (mut examination, mut ailment, mut fitter) =
+        (fitness::until_outdone(context, voter).boxed().fuse(), None, vec![]);
     loop {
         let voters = Vec::from_iter(voter.raft.voter_ids());
         voter.peers.pulse.set_voters(voters.clone());
         let is_alone = voters == [context.link.id()];
-        match tenure.next(&signs(context, voter, predecessor, is_alone), Instant::now()).filter(|_| !is_alone) {
+        let signs = Signs { ailment, ..signs(context, voter, predecessor, is_alone) };
+        match tenure.next(&signs, Instant::now()).filter(|_| !is_alone) {
             Some(Step::TimeReach { limit }) => {
-                memory.lagged = Some((Instant::now(), tenure.sound_reach()));
+                memory.lag = Some(Lag::now(Trouble::Slow, &tenure));
                 let calm = Some(memory.near).filter(|&it| it < Duration::MAX).unwrap_or_default();
                 errand = Some(time_reach(context, voters, limit, tenure.sound_reach(), calm).boxed())
             }
             Some(Step::Offer { fault, round }) => {
                 tracing::info!(round, "{fault}, so it offers the lead");
-                memory.lagged = (fault != Fault::Disk).then(|| (Instant::now(), tenure.sound_reach()));
-                errand = Some(offer(context, voter, vote, fault, round).boxed())
+                let (trouble, others) = match fault {
+                    Fault::Reach(_) => (Some(Trouble::Slow), voter.successors(&context.link)),
+                    Fault::Frozen => (Some(Trouble::Frozen), voter.successors(&context.link)),
+                    Fault::Disk => (None, voter.successors(&context.link)),
+                    Fault::Unfit(_) => (None, std::mem::take(&mut fitter)),
+                };
+                if ailment.take().is_some() {
+                    examination = fitness::until_outdone(context, voter).boxed().fuse();
+                }
+                memory.lag = trouble.map(|it| Lag::now(it, &tenure));
+                errand = Some(offer(context, voter, vote, fault, others, round).boxed())
             }
             Some(Step::HandOver(successor)) => {
                 tracing::info!(%successor, "this box hands over the lead, as most boxes have another engine");
-                memory.lagged = None;
+                memory.lag = None;
                 voter.hand_over(successor).await;
             }
             Some(Step::Resign) => {
@@ -103,11 +127,18 @@ async fn watch(context: &Context, voter: &Voter, vote: Vote, memory: &mut Memory
                 memory.near = memory.near.min(took);
                 continue;
             }
+            found = &mut examination => {
+                (ailment, fitter) = (Some(found.0), found.1);
+                continue;
+            }
             () = pause => continue,
         };
         errand = None;
         match outcome {
-            Outcome::Reach(took) => tenure.note_reach(took, Instant::now()),
+            Outcome::Reach(took) => {
+                memory.lag.take_if(|_| took.is_none());
+                tenure.note_reach(took, Instant::now())
+            }
             Outcome::Offered { was_answered } => tenure.note_offer_in_vain(was_answered, Instant::now()),
         }
     }
@@ -133,7 +164,8 @@ fn signs(context: &Context, voter: &Voter, predecessor: Option<NodeId>, is_alone
         is_frozen: pulse.is_frozen(),
         is_starved: link.is_starved(),
         is_predecessor_up: predecessor.is_some_and(|it| link.is_up(it)),
-        has_predecessor_recovered: voter.has_predecessor_recovered.load(Ordering::Relaxed),
+        predecessor_recovered_from: *voter.predecessor_recovered_from.lock(),
+        ailment: None,
         hand_over_age: pulse.hand_over_age(),
         wish: *voter.wish.lock(),
     };
@@ -157,8 +189,14 @@ async fn time_reach(
 }
 
 /// If a leader's trouble ends with its term, the lead itself was the cause. Its successor should know that.
-async fn report_recovery(context: &Context, voter: &Voter, lagged: Option<(Instant, Duration)>) {
-    let Some((_, sound)) = lagged.filter(|(at, _)| at.elapsed() < context.pace.stretch(TAKE_OVER_MAX)) else { return };
+async fn report_recovery(context: &Context, voter: &Voter, lag: Option<Lag>) {
+    let lag = lag.filter(|it| it.at.elapsed() < context.pace.stretch(TAKE_OVER_MAX));
+    let (word, sound) = match lag {
+        Some(Lag { trouble: Trouble::Frozen, sound_reach, .. }) => (Request::Thawed, sound_reach),
+        // A pause that cost it the lead would have ended in any case.
+        Some(Lag { sound_reach, .. }) if !voter.peers.pulse.has_stalled() => (Request::Recovered, sound_reach),
+        _ => return,
+    };
     let (ends_at, mut in_a_row) = (Instant::now() + context.pace.stretch(RECOVERY_MAX), 0);
     while in_a_row < SOUND_TIMINGS_MIN {
         if Instant::now() >= ends_at {
@@ -170,14 +208,20 @@ async fn report_recovery(context: &Context, voter: &Voter, lagged: Option<(Insta
         sleep(sound / 2).await;
     }
     if let Some(successor) = context.awaited() {
-        _ = context.call::<()>(successor, Class::Control, &Request::Recovered).await;
+        _ = context.call::<()>(successor, Class::Control, &word).await;
     }
 }
 
 /// A voter that accepts stands by itself if the hand-over does not reach it. So one frame that gets through is enough.
-async fn offer(context: &Context, voter: &Voter, leader: Vote, fault: Fault, round: u32) -> Outcome {
-    let (grid, mut others) = (context.link.grid(), voter.successors(&context.link));
-    let mut to_beat = None;
+async fn offer(
+    context: &Context,
+    voter: &Voter,
+    leader: Vote,
+    fault: Fault,
+    mut others: Vec<NodeId>,
+    round: u32,
+) -> Outcome {
+    let (grid, mut to_beat) = (context.link.grid(), None);
     if let Fault::Reach(took) = fault {
         let (near, far): (Vec<_>, Vec<_>) =
             others.iter().partition(|&&it| grid.segment_of(it) == grid.segment_of(context.link.id()));

@@ -218,6 +218,11 @@ impl Leadership {
         }
     }
 
+    /// Some of a leader's work has failed, for a cause that lies in this box. If that goes on, it offers the lead.
+    pub fn note_failure(&self) {
+        *self.voter.failed_at.lock() = Some(Instant::now());
+    }
+
     /// For tests: to the voter that is furthest on.
     #[doc(hidden)]
     pub async fn step_down(&self) {

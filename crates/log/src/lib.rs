@@ -13,7 +13,7 @@
 //! | `reach`, `crowding`, `tenure` | The rule by which the lead moves |
 //! | `releases`, `finder`, `gather`, `voter`, `old_job_ids`, `witness`, `compaction` | A box's parts |
 //! | `leadership`, `membership` | The leader's handle and its chores |
-//! | `parts`, `campaign`, `relief`, `incumbent`, `leader`, `succession`, `cold_start`, `founding`, `supervisor`, `service` | The tasks and handlers that join them |
+//! | `parts`, `campaign`, `fitness`, `relief`, `incumbent`, `leader`, `succession`, `cold_start`, `founding`, `supervisor`, `service` | The tasks and handlers that join them |
 //! | `handle` | What the rest of a box uses |
 
 mod application;
@@ -25,6 +25,7 @@ mod context;
 mod crowding;
 mod error;
 mod finder;
+mod fitness;
 mod founding;
 mod gather;
 mod gatherers;

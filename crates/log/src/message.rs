@@ -8,8 +8,8 @@ use minicbor::{Decode, Decoder, Encode};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest, VoteRequest, VoteResponse,
 };
-use xorcast_model::NodeId;
 use xorcast_model::cbor::{self, Cbor};
+use xorcast_model::{NodeId, SegmentId};
 use xorcast_net::{CallError, Kind, Service};
 
 use crate::gather::{Errand, Haste};
@@ -183,9 +183,18 @@ pub enum Request {
         #[n(1)]
         time: Duration,
     },
-    /// `()`. The sender was slow while it led, and has been sound since the receiver took over.
+    /// `()`. The sender was slow to reach the voters while it led, and has been sound since the receiver took over.
     #[n(25)]
     Recovered,
+    /// `()`. The same, of a sender that hardly got to run. 0.8.0 does not know this or the next.
+    #[n(26)]
+    Thawed,
+    /// [`Fitness`]. The sender leads, and fails at that. It may be that it cannot reach this segment.
+    #[n(27)]
+    Examine {
+        #[n(0)]
+        segment: Option<SegmentId>,
+    },
     /// What the errand says. The receiver takes it to the leader, with others.
     #[n(30)]
     Gather {
@@ -237,12 +246,23 @@ impl Message for Request {
     fn is_consensus(&self) -> bool {
         use Request::*;
         matches!(self, Append(_) | ShortAppend(_) | AppendParcel { .. } | Admit { .. } | Testify { .. })
-            || matches!(self, WatchSegment { .. } | Recovered)
+            || matches!(self, WatchSegment { .. } | Recovered | Thawed)
             || matches!(
                 self,
                 Canvass { .. } | Vote { .. } | Support | Campaigning(_) | Offer { .. } | TransferLeader(_)
             )
     }
+}
+
+/// How a voter would do at a leader's work.
+#[derive(Encode, Decode)]
+pub struct Fitness {
+    /// Nothing of it hangs, and it reaches the segment that it was asked about.
+    #[n(0)]
+    pub is_sound: bool,
+    /// When it led itself, not long ago.
+    #[n(1)]
+    pub has_failed: bool,
 }
 
 /// What a leader makes of a witness's entry.

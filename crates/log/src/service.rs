@@ -1,7 +1,6 @@
 //! Answers other boxes.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -20,9 +19,10 @@ use crate::raft::foreign::Coded;
 use crate::raft::parcel::{Parcel, Part};
 use crate::raft::standing::Admission;
 use crate::raft::{GatheredCommand, Kind, LeaderId, LogId, Proposal, Snapshot, SnapshotMeta, Types, Vote};
+use crate::tenure::Trouble;
 use crate::voter::{Order, Voter};
 use crate::witness::Way;
-use crate::{ClusterVersion, campaign, crowding, finder, founding, leader, relief, witness};
+use crate::{ClusterVersion, campaign, crowding, finder, fitness, founding, leader, relief, witness};
 
 type Answer<T> = Result<T, NoAnswer>;
 
@@ -61,10 +61,12 @@ pub async fn answer(parts: Arc<Parts>, from: NodeId, request: Request) -> Bytes 
         Request::InstallSnapshot { vote, meta, bytes } => reply(install_snapshot(parts, from, vote, meta, bytes).await),
         Request::Offer { leader, to_beat } => reply(relief::consider(parts, leader, to_beat).await),
         Request::WatchSegment { calm, time } => reply(Ok(crowding::watch(&parts.context, from, calm, time).await)),
-        Request::Recovered => {
-            parts.log.voter().inspect(|voter| voter.has_predecessor_recovered.store(true, Ordering::Relaxed));
-            reply(Ok(()))
-        }
+        Request::Recovered => reply(note_recovery(parts, Trouble::Slow)),
+        Request::Thawed => reply(note_recovery(parts, Trouble::Frozen)),
+        Request::Examine { segment } => reply(match parts.log.voter() {
+            Some(voter) => Ok(fitness::answer(&parts.context, &voter, from, segment).await),
+            None => Err(NoAnswer::NotVoting),
+        }),
         Request::TransferLeader(request) => {
             let transfer = async { parts.log.voter()?.raft.handle_transfer_leader(request).await.ok()?.ok() };
             reply(transfer.await.ok_or(NoAnswer::NotVoting))
@@ -101,6 +103,10 @@ pub async fn answer(parts: Arc<Parts>, from: NodeId, request: Request) -> Bytes 
         }
         Request::ShortAppend(short) => reply(append_short(parts, from, short).await),
     }
+}
+
+fn note_recovery(parts: &Parts, from: Trouble) -> Answer<()> {
+    parts.log.voter().map(|voter| *voter.predecessor_recovered_from.lock() = Some(from)).ok_or(NoAnswer::NotVoting)
 }
 
 async fn upgrade(parts: &Parts, version: ClusterVersion) -> Answer<()> {

@@ -1,14 +1,14 @@
 //! The one rule by which a living leader's term ends. It has no socket and no clock.
 //!
 //! **A leader keeps the lead until it fails at its work, and another voter shows that it would not.** Being busy is no
-//! failure: the work would follow the lead, and begin again. So the evidence comes from the link's own thread, and from
-//! the disk. A full segment is no failure either, and nor is trouble that has followed the lead once.
+//! failure: the work would follow the lead, and begin again. So the evidence comes from the link's own thread, from the
+//! disk, and from [`crate::fitness`]. A full segment is no failure either, and nor is trouble that has followed the lead once.
 //! See docs/internals/load.md.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
-use xorcast_model::NodeId;
+use xorcast_model::{NodeId, SegmentId};
 
 use crate::pace::Pace;
 use crate::raft::silence::BUSY_MAX;
@@ -77,13 +77,36 @@ pub struct Signs {
     /// The last leader still runs, so it may say whether its trouble has ended with its term.
     pub is_predecessor_up: bool,
     /// It has been sound since then.
-    pub has_predecessor_recovered: bool,
+    pub predecessor_recovered_from: Option<Trouble>,
+    /// Most voters have just shown that they do not share it.
+    pub ailment: Option<Ailment>,
     pub hand_over_age: Option<Duration>,
     pub wish: Option<Wish>,
 }
 
+/// What the lead itself may bring on a box.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Trouble {
+    Slow,
+    /// A box that freezes is slow too.
+    Frozen,
+}
+
+/// What keeps a box from a leader's work, though its log goes on.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum Ailment {
+    #[error("this box fails at its jobs for a cause of its own")]
+    Fails,
+    #[error("this box's disk or threads hang")]
+    Hangs,
+    #[error("this box cannot reach segment {}, and other voters can", .0.0)]
+    CannotReach(SegmentId),
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
 pub enum Fault {
+    #[error(transparent)]
+    Unfit(Ailment),
     #[error("this box's disk does not take the log")]
     Disk,
     #[error("this box hardly gets to run")]
@@ -125,7 +148,8 @@ pub struct Tenure {
     pace: Pace,
     began: Instant,
     has_relieved: bool,
-    perseveres_until: Option<Instant>,
+    /// Though it is slow, and though it is frozen.
+    perseveres_until: [Option<Instant>; 2],
     /// The least `answer_age`, which is about a round trip to the middle voter.
     calm: Option<Duration>,
     commits: Progress,
@@ -142,6 +166,10 @@ pub struct Tenure {
     wished_since: Option<Instant>,
 }
 
+pub fn sound_reach(pace: Pace, calm: Duration) -> Duration {
+    pace.stretch(REACH_SLACK) + calm * ROUND_TRIPS
+}
+
 impl Tenure {
     /// `has_relieved` says that it took the lead on an offer.
     pub fn new(pace: Pace, has_relieved: bool, now: Instant) -> Self {
@@ -149,7 +177,7 @@ impl Tenure {
             pace,
             began: now,
             has_relieved,
-            perseveres_until: None,
+            perseveres_until: [None; 2],
             calm: None,
             commits: Progress(None, now),
             syncs: Progress(None, now),
@@ -177,8 +205,7 @@ impl Tenure {
             return Some(Step::Resign);
         }
         // At a close the leader is always timing its reach, or resting from that. These faults need no timing.
-        let is_news =
-            matches!(fault, Some(Fault::Frozen | Fault::Disk)) && self.offers_in_vain == 0 && !self.is_offering;
+        let is_news = !matches!(fault, None | Some(Fault::Reach(_))) && self.offers_in_vain == 0 && !self.is_offering;
         if signs.hand_over_age.is_some() || !is_news && self.rests_until.is_none_or(|at| now < at) {
             return wished.filter(|_| signs.hand_over_age.is_none()).map(Step::HandOver);
         }
@@ -212,7 +239,7 @@ impl Tenure {
     }
 
     pub fn sound_reach(&self) -> Duration {
-        self.pace.stretch(REACH_SLACK) + self.calm.unwrap_or_default() * ROUND_TRIPS
+        sound_reach(self.pace, self.calm.unwrap_or_default())
     }
 
     fn has_lost_voters(&self, signs: &Signs, now: Instant) -> bool {
@@ -237,21 +264,26 @@ impl Tenure {
         if signs.write_has_failed || outrun >= OUTRUN_MAX {
             return Some(Fault::Disk);
         }
+        if let Some(ailment) = signs.ailment {
+            return Some(Fault::Unfit(ailment));
+        }
         let is_far = self.failed_timings >= FAILED_TIMINGS_MIN && !signs.is_starved;
         let fault = if signs.is_frozen { Fault::Frozen } else { Fault::Reach(self.failed_timing.filter(|_| is_far)?) };
-        let probation = match fault {
-            _ if signs.has_predecessor_recovered => LONG_PROBATION,
-            Fault::Frozen if self.has_relieved => PROBATION,
+        // A full queue at the last leader does not explain why this box should freeze.
+        let probation = match (fault, signs.predecessor_recovered_from) {
+            (_, Some(Trouble::Frozen)) | (Fault::Reach(_), Some(Trouble::Slow)) => LONG_PROBATION,
+            (Fault::Frozen, _) if self.has_relieved => PROBATION,
             _ => Duration::ZERO,
         };
         if now < self.began + probation {
-            self.perseveres_until = Some(now + PERSEVERANCE);
+            self.perseveres_until[..=usize::from(fault == Fault::Frozen)].fill(Some(now + PERSEVERANCE));
         }
+        let perseveres = self.perseveres_until[usize::from(fault == Fault::Frozen)].is_some_and(|at| now < at);
         let is_stuck = fault != Fault::Frozen && standstill > self.pace.stretch(PERSEVERING_STANDSTILL_MAX);
         // A queue can silence a leader so fast that the voters elect another before it has made an offer.
         let may_get_word = self.has_relieved || signs.is_predecessor_up && fault != Fault::Frozen;
         let awaits_word = may_get_word && now < self.began + self.pace.stretch(RECOVERY_MAX);
-        if is_stuck || !awaits_word && self.perseveres_until.is_none_or(|at| now >= at) {
+        if is_stuck || !awaits_word && !perseveres {
             return Some(fault);
         }
         if fault != Fault::Frozen && self.rests_until.is_some() {
@@ -316,6 +348,15 @@ mod tests {
             seconds.iter().any(|&it| tenure.next(&Signs { is_frozen: true, ..calm }, at(it)).is_some())
         };
         assert_eq!([offers(false, [2, 3]), offers(true, [2, 200]), offers(true, [20, 21])], [true, false, true]);
+    }
+
+    #[tokio::test]
+    async fn only_a_predecessor_that_froze_excuses_a_leader_that_freezes() {
+        let offers = |predecessor_recovered_from| {
+            let (mut tenure, calm, at) = tenure(false);
+            tenure.next(&Signs { is_frozen: true, predecessor_recovered_from, ..calm }, at(20)).is_some()
+        };
+        assert_eq!([None, Some(Trouble::Slow), Some(Trouble::Frozen)].map(offers), [true, true, false]);
     }
 
     #[tokio::test]

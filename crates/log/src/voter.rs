@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use itertools::Itertools;
 use openraft::ServerState;
@@ -20,7 +19,7 @@ use crate::raft::parcel::Arriving;
 use crate::raft::peer::Peers;
 use crate::raft::standing::Clearance;
 use crate::raft::{LeaderId, LogId, Metrics, Raft, Vote};
-use crate::tenure::Wish;
+use crate::tenure::{Trouble, Wish};
 
 /// The end of its log, and its number.
 pub type Canvasser = (Option<LogId>, NodeId);
@@ -46,7 +45,9 @@ pub struct Voter {
     /// Held from an offer of the lead until this box has declined it, stood or given up.
     pub considering: Arc<tokio::sync::Mutex<()>>,
     pub accepted_offer_at: Mutex<Option<Instant>>,
-    pub has_predecessor_recovered: AtomicBool,
+    pub predecessor_recovered_from: Mutex<Option<Trouble>>,
+    /// When this box last failed at a leader's work, for a cause of its own.
+    pub failed_at: Mutex<Option<Instant>>,
 }
 
 impl Voter {
@@ -67,7 +68,8 @@ impl Voter {
             wish,
             considering,
             accepted_offer_at,
-            has_predecessor_recovered: AtomicBool::new(false),
+            predecessor_recovered_from: Mutex::default(),
+            failed_at: Mutex::default(),
         }
     }
 

@@ -154,7 +154,14 @@ impl Link {
 
     /// Whether this box has lately had polls to another segment go unanswered.
     pub fn has_had_unanswered(&self) -> bool {
-        self.shared().endpoint().overdue().iter().any(|&(_, node, why)| why == Overdue::Unanswered && self.is_up(node))
+        !self.unanswering_segments().is_empty()
+    }
+
+    /// Those to which they went, the latest first.
+    pub fn unanswering_segments(&self) -> Vec<SegmentId> {
+        let (overdue, grid) = (self.shared().endpoint().overdue(), self.grid());
+        let unanswered = overdue.into_iter().filter(|&(_, node, why)| why == Overdue::Unanswered && self.is_up(node));
+        unanswered.filter_map(|(_, node, _)| grid.segment_of(node)).unique().collect()
     }
 
     /// The least that a call to another segment has lately taken, if there has been any.

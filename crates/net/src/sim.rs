@@ -160,6 +160,8 @@ struct State {
     wake: Arc<Notify>,
     deafened: BTreeSet<NodeId>,
     muted: BTreeSet<NodeId>,
+    /// From one box to another.
+    blocked: BTreeSet<(NodeId, NodeId)>,
     side: BTreeSet<NodeId>,
     side_is_heard: bool,
     multicast_blocked: BTreeSet<SegmentId>,
@@ -209,6 +211,7 @@ impl Network {
             wake: wake.clone(),
             deafened: BTreeSet::new(),
             muted: BTreeSet::new(),
+            blocked: BTreeSet::new(),
             side: BTreeSet::new(),
             side_is_heard: false,
             multicast_blocked: BTreeSet::new(),
@@ -282,10 +285,16 @@ impl Network {
         self.0.lock().muted.insert(node);
     }
 
+    /// Nothing gets from the first boxes to the second, as with a firewall or a lost route.
+    pub fn block(&self, from: &[NodeId], to: &[NodeId]) {
+        self.0.lock().blocked.extend(itertools::iproduct!(from.iter().copied(), to.iter().copied()));
+    }
+
     pub fn heal(&self, node: NodeId) {
         let mut state = self.0.lock();
         state.muted.remove(&node);
         state.deafened.remove(&node);
+        state.blocked.retain(|&(from, to)| from != node && to != node);
     }
 
     /// Freezes the box's link. Its other tasks are the caller's business.
@@ -506,7 +515,8 @@ impl State {
         let segment = topology.grid.members[&from].segment;
         let joined = |state: &Self, node| {
             let is_from_side = state.side.contains(&from);
-            is_from_side == state.side.contains(&node) || is_from_side && state.side_is_heard
+            (is_from_side == state.side.contains(&node) || is_from_side && state.side_is_heard)
+                && !state.blocked.contains(&(from, node))
         };
         match to {
             Some(node) if !joined(self, node) => {}

@@ -139,7 +139,7 @@ async fn input_of(node: &Node, lead: &Leadership, job: &Job) -> Result<PinnedInp
 /// reads the placements anew, because repair may have moved objects.
 async fn compute(node: &Node, lead: &Leadership, job: &Job, turn: &Turn) -> Result<(Output, JobStats), JobError> {
     let (mut deadline, mut delay, mut results) = (None, RETRY_DELAY_MIN, StoredResults::default());
-    let mut may_reuse_output = true;
+    let (mut may_reuse_output, mut has_failed_here) = (true, false);
     loop {
         // On the job's own threads, so that the first schedule never waits behind a query over a day.
         let input = input_of(node, lead, job).await?;
@@ -169,6 +169,11 @@ async fn compute(node: &Node, lead: &Leadership, job: &Job, turn: &Turn) -> Resu
             node.worker.release(key_of(job));
             (delay, results, may_reuse_output) = (RETRY_DELAY_MAX, StoredResults::default(), false);
             outcome = Err(JobError::Unavailable { reason: error.to_string(), nodes: Vec::new() });
+        }
+        // Only the leader coordinates, so no try can do without it. One failure may be chance.
+        let fails_here = matches!(&outcome, Err(JobError::Unavailable { nodes, .. }) if *nodes == [node.link.id()]);
+        if std::mem::replace(&mut has_failed_here, fails_here) && fails_here {
+            lead.note_failure();
         }
         let deadline = *deadline.get_or_insert(Instant::now() + Duration::from_millis(job.options.deadline_ms));
         match outcome {

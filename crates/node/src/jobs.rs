@@ -148,7 +148,7 @@ impl Node {
             return Ok(());
         }
         self.try_plan(query.clone()).await.map(drop).map_err(|error| match error.kind {
-            ErrorKind::Unavailable => JobError::Unavailable { reason: error.message, nodes: Vec::new() },
+            ErrorKind::Unavailable => JobError::Unavailable { reason: error.message, nodes: vec![self.link.id()] },
             _ => JobError::Query(error.message),
         })
     }

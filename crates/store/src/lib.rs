@@ -71,7 +71,7 @@ pub trait Disk: Send + Sync + 'static {
 
     async fn free_bytes(&self) -> io::Result<u64>;
 
-    /// Whether a change is long overdue.
+    /// Whether a change or a read is long overdue.
     fn is_stuck(&self) -> bool {
         false
     }

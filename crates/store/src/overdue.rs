@@ -9,7 +9,7 @@ use tokio::time::Instant;
 const PATIENCE: Duration = Duration::from_secs(10);
 const BYTES_PER_S_MIN: f64 = 1e6;
 
-/// How many changes are under way, by when they are due.
+/// How many changes and reads are under way, by when they are due.
 #[derive(Default)]
 pub struct Deadlines(Mutex<BTreeMap<Instant, usize>>);
 

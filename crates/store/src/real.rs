@@ -112,16 +112,34 @@ impl RealDisk {
     ) -> io::Result<()> {
         let (owned, alone) = (name.to_owned(), self.lock_of(name).write_owned().await);
         let work = move |files: &Files| {
-            let (_alone, due) = (alone, files.deadlines.set(bytes));
-            let outcome = work(files, &owned);
-            files.deadlines.meet(due);
-            outcome
+            let _alone = alone;
+            files.timed(bytes, || work(files, &owned))
         };
         self.in_folder(folder_of(name)?, work).await
     }
 }
 
 impl Files {
+    fn timed<T>(&self, bytes: u64, work: impl FnOnce() -> T) -> T {
+        let due = self.deadlines.set(bytes);
+        let outcome = work();
+        self.deadlines.meet(due);
+        outcome
+    }
+
+    /// With its length.
+    fn open(&self, name: &str) -> io::Result<(File, u64)> {
+        self.timed(0, || {
+            let file = File::open(self.root.join(name))?;
+            let bytes = file.metadata()?.len();
+            Ok((file, bytes))
+        })
+    }
+
+    fn read_from(&self, (file, file_bytes): &(File, u64), offset: u64, bytes: usize) -> io::Result<Bytes> {
+        self.timed((*file_bytes).min(bytes as u64), || read_within(file, *file_bytes, offset, bytes))
+    }
+
     fn make_folder(&self, name: &str) -> io::Result<PathBuf> {
         let folder = folder_of(name)?;
         let path = self.root.join(folder);
@@ -186,8 +204,7 @@ impl Files {
     }
 
     fn read_at(&self, name: &str, offset: u64, bytes: usize) -> io::Result<Bytes> {
-        let file = File::open(self.root.join(name))?;
-        read_within(&file, file.metadata()?.len(), offset, bytes)
+        self.read_from(&self.open(name)?, offset, bytes)
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>> {
@@ -282,11 +299,14 @@ impl Disk for RealDisk {
     fn reader(self: Arc<Self>, name: String) -> io::Result<Reader> {
         folder_of(&name)?;
         let Ok(place) = self.open_readers.clone().try_acquire_owned() else { return Ok(reader_by_name(self, name)) };
-        let file = File::open(self.files.root.join(name))?;
-        let file_bytes = file.metadata()?.len();
+        // A reader must not keep the folder locked.
+        let (file, files) = (self.files.open(&name)?, Arc::downgrade(&self.files));
         Ok(Arc::new(move |offset, bytes| {
             let _place = &place;
-            read_within(&file, file_bytes, offset, bytes)
+            match files.upgrade() {
+                Some(files) => files.read_from(&file, offset, bytes),
+                None => read_within(&file.0, file.1, offset, bytes),
+            }
         }))
     }
 

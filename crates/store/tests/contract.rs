@@ -133,6 +133,30 @@ async fn the_memory_disk_fills_rots_and_goes_back_in_time() {
 }
 
 #[tokio::test]
+async fn a_read_that_hangs_makes_the_disk_stuck_until_it_ends() {
+    let dir = tempfile::tempdir().unwrap();
+    let (disk, pipe) = (RealDisk::open(dir.path()).unwrap(), dir.path().join("packs/pipe"));
+    disk.put("packs/a", "one".into()).await.unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let watch = async {
+        let became_stuck = becomes_stuck(&disk).await;
+        std::fs::write(&pipe, "").unwrap();
+        became_stuck
+    };
+    let (_, became_stuck) = tokio::join!(disk.read("packs/pipe"), watch);
+    assert_eq!((became_stuck, disk.is_stuck()), (true, false));
+}
+
+async fn becomes_stuck(disk: &RealDisk) -> bool {
+    let wait = async {
+        while !disk.is_stuck() {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(60), wait).await.is_ok()
+}
+
+#[tokio::test]
 async fn a_change_that_hangs_makes_the_disk_stuck_until_it_ends() {
     let dir = tempfile::tempdir().unwrap();
     let (disk, pipe) = (RealDisk::open(dir.path()).unwrap(), dir.path().join("log/pipe"));
@@ -140,12 +164,7 @@ async fn a_change_that_hangs_makes_the_disk_stuck_until_it_ends() {
     assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
     let watch = async {
         let was_stuck_at_once = disk.is_stuck();
-        let becomes_stuck = async {
-            while !disk.is_stuck() {
-                tokio::time::sleep(std::time::Duration::from_millis(50)).await;
-            }
-        };
-        let became_stuck = tokio::time::timeout(std::time::Duration::from_secs(60), becomes_stuck).await.is_ok();
+        let became_stuck = becomes_stuck(&disk).await;
         std::fs::read(&pipe).unwrap();
         [was_stuck_at_once, became_stuck]
     };

@@ -1,10 +1,12 @@
 //! When the lead moves, and when it stays. All times are simulated.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::runtime::{Builder, RngSeed};
-use xorcast_catalog::{Role, Wish};
+use xorcast_catalog::{Config, Role, Wish};
+use xorcast_model::Cpu;
 
 use crate::harness::*;
 use crate::strikes::*;
@@ -122,6 +124,85 @@ async fn the_lead_stays_when_no_voter_would_do_better() {
         wait(40).await;
     }
     assert!(lead.lost().now_or_never().is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_fails_at_its_work_hands_over_until_most_voters_have_failed() {
+    let cluster = SMALL.up(0).await;
+    let mut leaders = Vec::new();
+    for _ in 0..120 {
+        for (node, lead) in cluster.running.iter().filter_map(|(&node, it)| Some((node, it.lead().now_or_never()?))) {
+            leaders.extend((leaders.last() != Some(&node)).then_some(node));
+            lead.note_failure();
+        }
+        wait(1).await;
+    }
+    assert_eq!(leaders.len(), usize::from(SMALL.s) + 1, "{leaders:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_threads_hang_goes_unless_all_hang() {
+    let mut cluster = Cluster::new(2, 3, Config::new(1, 0));
+    let mut cpus = BTreeMap::new();
+    for node in cluster.nodes() {
+        cluster.cpu = cpus.entry(node).or_insert_with(Cpu::simulated).clone();
+        cluster.start(&[node]);
+    }
+    cluster.client().found(None, within(300)).await.unwrap();
+    wait(5).await;
+    let (hung, hour) = (cluster.leader(), Duration::from_secs(3_600));
+    cpus.values().for_each(|cpu| cpu.set_simulated_cost(hour));
+    assert_eq!(cluster.succession(|it| it == hung).await.terms, 0);
+    cpus.iter().filter(|it| *it.0 != hung).for_each(|it| it.1.set_simulated_cost(Duration::ZERO));
+    let found = cluster.succession(|it| it == hung).await;
+    assert!(found.terms == 1 && found.took < Duration::from_secs(20), "{found:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_alone_cannot_reach_a_segment_goes() {
+    for (is_own, (is_mute, is_deaf)) in
+        itertools::iproduct!([true, false], [(true, false), (false, true), (true, true)])
+    {
+        let cluster = SMALL.up(0).await;
+        let (leader, own, _writers) = (cluster.leader(), cluster.segment_of_leader(), cluster.keep_writing());
+        let grid = cluster.network.grid();
+        let lost = grid.segments().into_iter().find(|&it| (it == own) == is_own).unwrap();
+        let boxes = Vec::from_iter(grid.nodes_on(lost));
+        cluster.network.block(&[leader], if is_mute { &boxes } else { &[] });
+        cluster.network.block(if is_deaf { &boxes } else { &[] }, &[leader]);
+        let found = cluster.succession(|it| it == leader).await;
+        assert!(found.terms == 1 && found.took < Duration::from_secs(10), "{is_own} {is_mute} {is_deaf}: {found:?}");
+    }
+}
+
+#[test]
+fn a_segment_that_all_reach_badly_or_not_at_all_moves_no_lead() {
+    for (seed, loss) in itertools::iproduct!(0..5, [0.5, 0.8, 0.9, 0.95, 1.0]) {
+        let story = async {
+            let cluster = Site { s: 1, ..SMALL }.up(seed).await;
+            let (leader, own, _writers) = (cluster.leader(), cluster.segment_of_leader(), cluster.keep_writing());
+            let grid = cluster.network.grid();
+            cluster.network.set_uplink_loss(grid.members[&cluster.with_role(Role::Follower)[0]].segment, loss);
+            grid.nodes_on(own).filter(|&it| it != leader).for_each(|it| cluster.network.detach(it));
+            cluster.succession(|it| it == leader).await.terms
+        };
+        assert_eq!(replay(seed, story), 0, "seed {seed}, {loss}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_was_only_busy_does_not_excuse_its_successor() {
+    let cluster = Site { segments: 7, ..SMALL }.up(0).await;
+    let (first, _writers) = (cluster.leader(), cluster.keep_writing());
+    cluster.hold_up_leader(Duration::from_millis(1_200)).await;
+    wait(1).await;
+    cluster.running[&first].lead().await.step_down().await;
+    wait(10).await;
+    let second = cluster.leader();
+    assert_ne!(first, second);
+    cluster.network.set_uplink_rate(cluster.segment_of_leader(), Some(500_000));
+    let found = cluster.succession(|it| it == second).await;
+    assert!(found.terms == 1 && found.took < Duration::from_secs(10), "{found:?}");
 }
 
 #[tokio::test(start_paused = true)]

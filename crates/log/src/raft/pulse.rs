@@ -93,6 +93,11 @@ impl Pulse {
         self.0.lock().naps.are_frozen()
     }
 
+    /// In the last quarter of a second that it ran as leader.
+    pub fn has_stalled(&self) -> bool {
+        self.0.lock().naps.0.contains(&(NAP_MAX - NAP))
+    }
+
     /// Since most voters answered.
     pub fn age(&self, me: NodeId) -> Duration {
         let state = self.0.lock();

@@ -169,6 +169,38 @@ async fn large_grids_idle_cheaply_and_know_every_incarnation() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn boxes_that_restart_do_not_bring_back_their_dead_neighbours() {
+    for (restarted, offset_ms) in itertools::iproduct!([5..6, 7..8, 5..7], [0, 50, 100, 150, 400, 900]) {
+        let mut rig = Rig::new(2, 5).await;
+        (8..10).chain((5..8).filter(|it| !restarted.contains(it))).for_each(|it| rig.network.detach(NodeId(it)));
+        sleep_ms(3000).await;
+        restarted.clone().for_each(|node| rig.network.detach(NodeId(node)));
+        sleep_ms(offset_ms).await;
+        restarted.clone().for_each(|node| rig.restart(node));
+        let mut view = rig.links[0].health();
+        let revival = view.wait_for(|health| !health.down.contains(&NodeId(9)));
+        assert!(tokio::time::timeout(Duration::from_secs(3), revival).await.is_err(), "{restarted:?}, {offset_ms} ms");
+        assert!(restarted.clone().all(|node| rig.links[0].is_up(NodeId(node))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_monitor_without_a_route_darkens_no_segment() {
+    for (segments, is_deaf) in itertools::iproduct!([2, 3, 30], [false, true]) {
+        let rig = Rig::new(segments, 5).await;
+        let (monitor, far) = (nodes(5..6), [nodes(0..5), nodes(10..5 * segments)].concat());
+        let views: Vec<_> = rig.links.iter().map(Link::health).collect();
+        rig.network.block(&monitor, &far);
+        rig.network.block(if is_deaf { &far } else { &[] }, &monitor);
+        sleep_ms(10_000).await;
+        assert!(views.iter().all(|view| !view.has_changed().unwrap()), "{segments} segments, {is_deaf}");
+        // News still passes, both ways.
+        [3, 8].into_iter().for_each(|node| rig.network.detach(NodeId(node)));
+        until_down(&rig.links, &[3, 8].map(NodeId)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_monitor_that_wakes_does_not_bring_back_the_dead() {
     let rig = Rig::new(2, 5).await;
     rig.network.pause(NodeId(0));
