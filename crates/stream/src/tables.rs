@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use xorcast_catalog::{Position, Refusal, Table};
 use xorcast_ingest::{Error, Ingester, Result};
 use xorcast_model::engine::TableInfo;
@@ -14,6 +14,8 @@ use xorcast_model::engine::TableInfo;
 use crate::STREAMS_MAX;
 
 pub(crate) const LEASE: Duration = Duration::from_secs(3);
+/// How long a write waits for the log's word on its table, while the box's segment is set apart.
+const APART_WAIT_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub(crate) struct Known {
@@ -58,12 +60,23 @@ impl Tables {
             if let Some(known) = leased() { Ok(known) } else { self.renew(name).await }
         };
         tokio::select! { biased;
-            Some((known, _)) = async { crate::until_cut_off(&self.ingester).await; self.last_known(name) } => {
+            Some((known, _)) = async { self.until_log_is_out_of_reach().await; self.last_known(name) } => {
                 Ok(Arc::new(Known { may_be_outdated: true, ..Known::clone(&known) }))
             }
             known = ask => known,
             () = tokio::time::sleep_until(self.ingester.catalog.deadline()) => Err(crate::no_log()),
         }
+    }
+
+    /// A segment that is set apart may hear its leader for minutes, and yet get no answer.
+    async fn until_log_is_out_of_reach(&self) {
+        let until_apart = async {
+            sleep(APART_WAIT_MAX).await;
+            while !self.ingester.live.is_apart() {
+                sleep(APART_WAIT_MAX).await;
+            }
+        };
+        tokio::select! { biased; () = crate::until_cut_off(&self.ingester) => {}, () = until_apart => {} }
     }
 
     /// What to list a file by. The log refuses that if it is outdated.

@@ -4,6 +4,8 @@
 //! the whole grid from it, so an idle box wakes five times a second whatever the size of the grid. When the monitor
 //! falls silent, the others step in by rank. Of two monitors, the one with more followers stays.
 //!
+//! A follower answers other segments that seek its monitor. So a monitor that has lost its route darkens no segment.
+//!
 //! A box that hears no one marks its frames as isolated. They are no sign of life, so it is found down like any other.
 
 use std::cmp::Reverse;
@@ -18,6 +20,7 @@ use super::findings::Findings;
 use super::frame::{Frame, Pulse, Roll, Summary};
 use super::header::Audience;
 use super::monitor::{Monitor, ROLL_INTERVAL};
+use super::summaries::own_summary;
 use crate::{Class, Health};
 
 /// The first in rank takes over after this long without a roll call.
@@ -27,6 +30,8 @@ const TAKEOVER_STAGGER: Duration = Duration::from_millis(10);
 const LOYALTY: Duration = Duration::from_millis(300);
 /// A box that we have heard this recently is up, whatever others say.
 const WITNESS_TIME: Duration = Duration::from_millis(400);
+/// By then a monitor that began with this box has found out which of the others are down.
+const SETTLED_AFTER: Duration = Duration::from_secs(1);
 /// We are deaf when roll calls have come by unicast alone for this long.
 const DEAF_AFTER: Duration = Duration::from_millis(900);
 
@@ -54,6 +59,8 @@ enum Role {
 pub struct Watch {
     role: Role,
     findings: Findings,
+    /// Since when they have come from a roll call.
+    followed_since: Option<Time>,
     /// The findings, less the boxes that we hear ourselves.
     down: BTreeSet<NodeId>,
     stale: bool,
@@ -72,6 +79,7 @@ impl Watch {
         Self {
             role,
             findings,
+            followed_since: None,
             down: BTreeSet::new(),
             stale: false,
             unicast_only_since: None,
@@ -169,6 +177,7 @@ impl Watch {
             roll.incarnations.iter().for_each(|&(node, incarnation)| courier.learn(node, incarnation));
             // A box that we heard ourselves may have fallen silent since.
             self.stale |= self.findings.follow(roll, courier) || self.down.len() != self.findings.down.len();
+            self.followed_since.get_or_insert(now);
             self.has_resigned &= self.findings.lossy.contains(&courier.me);
             let take_over_at = takeover_time(&self.findings, Some(arrival.from), courier);
             self.role = Role::Follower { leader: Some(standing), take_over_at };
@@ -181,15 +190,26 @@ impl Watch {
         }
     }
 
-    pub fn handle_summary(&mut self, from: NodeId, summary: Summary, courier: &mut Courier) {
+    pub fn handle_summary(&mut self, from: NodeId, mut summary: Summary, courier: &mut Courier) {
+        let is_settled = self.is_settled(courier);
         match &mut self.role {
             Role::Monitor(monitor) => self.stale |= monitor.handle_summary(summary, &mut self.findings, courier),
             // The other segment is looking for our monitor.
             Role::Follower { leader: Some(leader), .. } if from == summary.account.monitor => {
+                if summary.wants_answer && is_settled && courier.now() < leader.heard_at + LOYALTY {
+                    let mut answer = own_summary(leader.followers, &self.findings, courier);
+                    (answer.account.monitor, summary.wants_answer) = (leader.monitor, false);
+                    courier.send(from, Class::Control, &Frame::Summary(answer));
+                }
                 courier.send(leader.monitor, Class::Control, &Frame::Summary(summary));
             }
             Role::Follower { .. } => {}
         }
+    }
+
+    /// Whether the findings call no box of this segment up that nobody has heard.
+    fn is_settled(&self, courier: &Courier) -> bool {
+        self.followed_since.is_some_and(|since| courier.now() >= since + SETTLED_AFTER)
     }
 
     pub fn next_timer(&self) -> Time {
@@ -204,7 +224,7 @@ impl Watch {
             return;
         }
         if let Role::Follower { .. } = &self.role {
-            self.role = Role::Monitor(Box::new(Monitor::new(&self.findings, courier)));
+            self.role = Role::Monitor(Box::new(Monitor::new(&self.findings, self.is_settled(courier), courier)));
         }
         if let Role::Monitor(monitor) = &mut self.role {
             monitor.tick(&mut self.findings, courier);

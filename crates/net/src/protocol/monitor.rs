@@ -1,6 +1,6 @@
 //! The duties of a segment's monitor: call the roll, and chase those who do not answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use xorcast_model::{NodeId, wire};
@@ -40,6 +40,8 @@ struct Attendance {
 
 pub struct Monitor {
     attendance: BTreeMap<NodeId, Attendance>,
+    /// Nobody is known to have heard these, nor have they been found down. Meanwhile other segments are told nothing.
+    unheard: BTreeSet<NodeId>,
     losses: BTreeMap<NodeId, Loss>,
     summaries: Summaries,
     /// Those that were news in the last roll call, for boxes that have missed it. Mostly a chased box is only slow.
@@ -52,12 +54,15 @@ pub struct Monitor {
 }
 
 impl Monitor {
-    pub fn new(findings: &Findings, courier: &Courier) -> Self {
+    /// `is_settled` says that an earlier monitor has found out which boxes are down.
+    pub fn new(findings: &Findings, is_settled: bool, courier: &Courier) -> Self {
         let now = courier.now();
+        let unheard = courier.own_segment().members.iter().filter(|&&node| !is_settled && node != courier.me);
         // Our predecessor's silence counts towards the time that a box has to answer.
         let absent = || Attendance { chases: CHASES_MAX / 3, ..Attendance::default() };
         let loss = |&node: &NodeId| (node, Loss::inherited(findings.lossy.contains(&node)));
         Self {
+            unheard: unheard.copied().collect(),
             losses: courier.own_segment().members.iter().map(loss).collect(),
             attendance: courier.own_segment().members.iter().map(|&node| (node, absent())).collect(),
             summaries: Summaries::new(courier),
@@ -129,6 +134,7 @@ impl Monitor {
         }
         let present = Attendance { called_at: None, chases: 0, followed_at: following.then_some(courier.clock.real) };
         let before = self.attendance.insert(from, present);
+        let has_heard_all = self.unheard.remove(&from) && self.unheard.is_empty();
         // A box that is only slow answers the multicast first.
         if !answers_multicast && before.is_some_and(|it| it.called_at.is_some() && it.followed_at.is_some()) {
             courier.note_loss();
@@ -138,7 +144,7 @@ impl Monitor {
         }
         _ = if deaf { findings.deaf.insert(from) } else { findings.deaf.remove(&from) };
         let returned = findings.down.remove(&from);
-        if returned {
+        if returned || has_heard_all {
             self.hasten(true);
         }
         returned
@@ -146,6 +152,7 @@ impl Monitor {
 
     /// Returns whether the findings have changed.
     pub fn handle_summary(&mut self, summary: Summary, findings: &mut Findings, courier: &mut Courier) -> bool {
+        let summary = Summary { wants_answer: summary.wants_answer && self.unheard.is_empty(), ..summary };
         let changed = self.summaries.handle(summary, self.followers(courier), findings, courier);
         if changed {
             self.hasten(false);
@@ -160,9 +167,14 @@ impl Monitor {
         let now = courier.now();
         findings.down.remove(&courier.me);
         self.chase(findings, courier);
-        let has_given_up = self.summaries.trade(self.followers(courier), findings, courier);
+        self.unheard
+            .retain(|&it| courier.is_local(it) && !findings.down.contains(&it) && courier.heard_at(it).is_none());
+        let has_given_up = self.unheard.is_empty() && self.summaries.trade(self.followers(courier), findings, courier);
         if has_given_up || now >= self.roll_at {
             self.call_roll(findings, courier);
+        }
+        if !self.unheard.is_empty() {
+            self.summaries.due_at = self.roll_at;
         }
         let chase_at =
             self.attendance.values().filter_map(|attendance| attendance.called_at).min().map(|at| at + ANSWER_TIME);

@@ -229,7 +229,7 @@ impl Summaries {
     }
 }
 
-fn own_summary(followers: u16, findings: &Findings, courier: &Courier) -> Summary {
+pub fn own_summary(followers: u16, findings: &Findings, courier: &Courier) -> Summary {
     let account = findings.own_account(courier);
     Summary { account, wants_answer: false, followers, silent: Runs::default(), incarnations: Vec::new() }
 }

@@ -1,5 +1,8 @@
 //! Tables change while a box is away.
 
+use xorcast_live::Question;
+use xorcast_model::SegmentId;
+
 use super::*;
 
 #[test]
@@ -116,5 +119,63 @@ fn a_name_in_other_letters_still_means_its_table_after_a_restart_on_an_island() 
         story.relieve(Fault::Partition, &[HOLDER]).await;
         wait(70).await;
         assert_eq!(story.read(0).await.0, [(0, 0), (0, 2)].into());
+    });
+}
+
+/// Plays `then` while the holder's uplink loses nine tenths, once its segment has been set apart.
+fn play_apart(then: impl AsyncFn(&Story)) {
+    play_on(Grid::uniform(4, 3), "", async |story| {
+        let schedule = api::SetSchedule { name: "load".into(), sql: format!("sort {TABLE}"), ..Default::default() };
+        story.ask(async |it| it.set_schedule(WHO, schedule.clone()).await).await;
+        story.hold_rows().await;
+        story.0.network.set_uplink_loss(SegmentId(1), 0.9);
+        let (live, question) = (story.node(HOLDER).live.clone(), Question { schedule: schedule.name, window: None });
+        let read = async {
+            loop {
+                _ = tokio::join!(live.figures(question.clone(), None, Duration::ZERO), wait(1));
+            }
+        };
+        let once_apart = async {
+            let is_apart = async {
+                while !live.is_apart() {
+                    wait(1).await;
+                }
+            };
+            tokio::time::timeout(Duration::from_secs(120), is_apart).await.expect("it is not set apart");
+            then(story).await
+        };
+        tokio::select! { biased; () = once_apart => {}, () = read => {} }
+    });
+}
+
+#[test]
+fn a_box_that_is_set_apart_during_an_alter_takes_every_write_and_loses_none() {
+    play_apart(async |story| {
+        story.ask(async |it| it.alter_table(WHO, format!("{TABLE} shift 100")).await).await;
+        for second in 13..73 {
+            story.write(HOLDER, Ack::Box, [second]).await;
+            wait(1).await;
+        }
+        story.0.network.set_uplink_loss(SegmentId(1), 0.0);
+        wait(2).await;
+        story.write(HOLDER, Ack::Box, [73]).await;
+        wait(130).await;
+        let seconds = BTreeSet::from_iter(story.read(0).await.0.into_iter().map(|it| it.1));
+        assert!((0..73).all(|it| seconds.contains(&it) != seconds.contains(&(it + 100))), "{seconds:?}");
+        assert!(seconds.contains(&173) && !seconds.contains(&73), "{seconds:?}");
+    });
+}
+
+#[test]
+fn what_such_a_box_takes_for_a_dropped_table_keeps_its_successor_provisional_or_is_in_it() {
+    play_apart(async |story| {
+        story.ask(async |it| it.remove_schedule(WHO, "load").await).await;
+        story.make_table_anew().await;
+        story.write(OTHER, Ack::Grid, (0..=900).step_by(2)).await;
+        story.write(HOLDER, Ack::Box, [51]).await;
+        story.0.network.set_uplink_loss(SegmentId(1), 0.0);
+        wait(130).await;
+        let found = story.first_window().await;
+        assert!([(450, false), (451, true)].contains(&found), "{found:?}");
     });
 }

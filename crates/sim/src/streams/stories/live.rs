@@ -74,13 +74,7 @@ fn live_lag_s(loss: f64) -> i64 {
 
 #[test]
 fn live_figures_of_a_segment_that_is_set_apart_have_a_streams_unlisted_rows() {
-    let lags_s = [0.75, 0.8, 0.85].map(live_lag_s);
+    let lags_s = [0.75, 0.8, 0.85, 0.9].map(live_lag_s);
     // A box cuts its rows each minute.
     assert!(lags_s.iter().all(|&it| it < 120), "{lags_s:?}");
-}
-
-#[test]
-fn known_issue_live_figures_lack_a_streams_rows_for_over_two_minutes_behind_an_uplink_that_loses_nine_tenths() {
-    let lag_s = live_lag_s(0.9);
-    assert!((120..180).contains(&lag_s), "{lag_s}");
 }
