@@ -14,7 +14,7 @@ const TRIED_ROUTES_MAX: usize = 3;
 /// answered stands at both ends.
 pub(super) type Wait = [NodeId; 2];
 /// From one segment to another.
-type Route = [SegmentId; 2];
+pub(super) type Route = [SegmentId; 2];
 type Routes = BTreeMap<Route, Vec<Wait>>;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -39,8 +39,12 @@ pub(super) struct View<'a> {
 
 impl View<'_> {
     pub fn segments_alive(&self) -> usize {
+        self.alive().len()
+    }
+
+    fn alive(&self) -> BTreeSet<SegmentId> {
         let alive = self.grid.members.iter().filter(|(node, _)| !self.dead.contains(node));
-        BTreeSet::from_iter(alive.map(|(_, member)| member.segment)).len()
+        alive.map(|(_, member)| member.segment).collect()
     }
 
     /// Each segment that has waits of its own to explain is added to `trials`, with its worst routes.
@@ -70,6 +74,27 @@ impl View<'_> {
         let is_proven =
             |&segment: &SegmentId| self.is_proven(segment, &routes, |to| to == segment || !suspects.contains(&to));
         suspects.iter().copied().filter(is_proven).collect()
+    }
+
+    /// Those of the `named` whose waits all lie on one route, so that its other end may be at fault. Each comes with that end,
+    /// and with third segments for it to call.
+    pub fn undecided(&self, named: &BTreeSet<SegmentId>, waits: &BTreeSet<Wait>) -> Vec<(Route, Vec<SegmentId>)> {
+        let routes = self.routes(waits);
+        let partners = |from| routes.keys().filter(move |it| it[0] == from && it[1] != from).map(|it| it[1]);
+        let case = |&segment: &SegmentId| {
+            let end = partners(segment).exactly_one().ok()?;
+            let thirds = self.alive().into_iter().filter(|it| *it != end && !named.contains(it));
+            let thirds =
+                thirds.sorted_by_key(|&it| (partners(it).count(), it < end)).take(TRIED_ROUTES_MAX).collect_vec();
+            let is_silent = self.is_proven(segment, &routes, |to| to == segment);
+            (!thirds.is_empty() && !is_silent).then_some(([segment, end], thirds))
+        };
+        named.iter().filter_map(case).collect()
+    }
+
+    /// Whether the segment has failed in its calls to these, or to answer.
+    pub fn fails_with(&self, segment: SegmentId, called: &[SegmentId], waits: &BTreeSet<Wait>) -> bool {
+        self.is_proven(segment, &self.routes(waits), |to| to == segment || called.contains(&to))
     }
 
     /// The waits of the living, each way round, with the first segment's box first.

@@ -3,6 +3,8 @@
 //! Polls get lost on sound segments too, and faults that follow each other leave as many waits as faults that come at once.
 //! So the waits of the last seconds only make a segment a *suspect*. It is poor once the waits of one moment prove that, at
 //! question after question. Stalls in quick succession look the same, so a poor segment that passes its trials is *acquitted*.
+//!
+//! Waits on one route alone accuse both of its ends. So no segment is blamed for them until the other end has reached a third.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -37,6 +39,12 @@ pub(super) struct Complaints {
     asked_at: Option<Instant>,
     trials: Trials,
     doubts_taken: usize,
+    /// Those whose waits lie on one route, while its other end has yet to be tried.
+    undecided: BTreeSet<SegmentId>,
+    /// The trials of such ends: for the next question, those that the last one began, and those that it has the outcome of.
+    cross_trials: [Trials; 3],
+    /// When each last passed one.
+    cleared_at: BTreeMap<SegmentId, Instant>,
     suspects: BTreeSet<SegmentId>,
     proofs: Spells,
     /// The poor ones, and when each was last proven so.
@@ -75,6 +83,9 @@ impl Complaints {
             std::mem::take(&mut self.trials).into_iter().partition(|it| self.suspects.contains(&it.0));
         self.doubts_taken = (self.doubts_taken + DOUBTED_MAX) % doubted.len().max(1);
         trials.extend(doubted.iter().cycle().skip(self.doubts_taken).take(DOUBTED_MAX).map(|it| (*it.0, it.1.clone())));
+        self.cross_trials.rotate_right(1);
+        self.cross_trials[0].clear();
+        trials.extend(self.cross_trials[1].clone());
         trials
     }
 
@@ -91,28 +102,48 @@ impl Complaints {
     /// and would have all its work left for the close.
     pub fn suspect(&mut self, view: &View, is_cut_off_due: bool) -> Cover {
         let mut cover_up_to = |mildest| view.cover(&self.waits(mildest, false), &mut self.trials);
-        match (cover_up_to(Overdue::Unanswered), is_cut_off_due.then(|| cover_up_to(Overdue::Unfinished))) {
+        let cover = match (cover_up_to(Overdue::Unanswered), is_cut_off_due.then(|| cover_up_to(Overdue::Unfinished))) {
             // Of two segments that are as busy, each waits for the other.
             (Cover::Few(lossy), Some(Cover::Few(late))) if 2 * late.union(&lossy).count() < view.segments_alive() => {
                 Cover::Few(&late | &lossy)
             }
             (lossy, _) => lossy,
+        };
+        self.undecided.clear();
+        let Cover::Few(named) = cover else { return cover };
+        self.clear_ends(view);
+        for ([segment, end], thirds) in view.undecided(&named, &self.waits(mildest(is_cut_off_due), false)) {
+            if !self.cleared_at.contains_key(&end) && !self.proven_at.contains_key(&segment) {
+                self.undecided.insert(segment);
+                self.cross_trials[0].insert(end, thirds);
+            }
         }
+        Cover::Few(&named - &self.undecided)
+    }
+
+    fn clear_ends(&mut self, view: &View) {
+        let Some(now) = self.asked_at else { return };
+        // A box that was silent at the last question has made no trial.
+        let waits = &self.waits(Overdue::Unanswered, true) | &self.waits(Overdue::Unanswered, false);
+        self.cleared_at.retain(|_, at| now - *at < MEMORY);
+        let tried = self.cross_trials[2].iter().filter(|_| self.follows_a_trial);
+        self.cleared_at
+            .extend(tried.filter(|(end, thirds)| !view.fails_with(**end, thirds, &waits)).map(|it| (*it.0, now)));
     }
 
     /// Gives the poor segments.
     pub fn judge(&mut self, view: &View, suspects: &Cover, is_cut_off_due: bool, now: Instant) -> BTreeSet<SegmentId> {
         self.proven_at.retain(|_, at| now - *at < MEMORY && *suspects != Cover::Own);
         self.suspects = match suspects {
-            Cover::Few(few) => few.iter().chain(self.proven_at.keys()).copied().collect(),
+            Cover::Few(few) => few.iter().chain(self.proven_at.keys()).chain(&self.undecided).copied().collect(),
             Cover::Own | Cover::MostAreLate => BTreeSet::new(),
         };
         self.suspects.iter().for_each(|&it| _ = self.trials.entry(it).or_insert(vec![view.own]));
-        let waits = self.waits(if is_cut_off_due { Overdue::Unfinished } else { Overdue::Unanswered }, true);
+        let waits = self.waits(mildest(is_cut_off_due), true);
         let proven = view.proven_among(&self.suspects, &waits);
         tracing::debug!(asker = view.own.0, ?suspects, ?proven, is_cut_off_due, "asked what is overdue");
         self.proofs.note(&proven, now);
-        let lasting = self.proofs.lasting(PATIENCE, now);
+        let lasting = &self.proofs.lasting(PATIENCE, now) - &self.undecided;
         let poor =
             Vec::from_iter(proven.into_iter().filter(|it| lasting.contains(it) || self.proven_at.contains_key(it)));
         self.proven_at.extend(poor.into_iter().map(|it| (it, now)));
@@ -139,7 +170,7 @@ impl Complaints {
     }
 
     pub fn just_proven(&self) -> BTreeSet<SegmentId> {
-        self.proofs.bad()
+        &self.proofs.bad() - &self.undecided
     }
 
     pub fn has_open_case(&self) -> bool {
@@ -149,6 +180,10 @@ impl Complaints {
     pub fn is_unsteady(&self, now: Instant) -> bool {
         self.proofs.false_alarms(now).count() > FALSE_ALARMS_MAX
     }
+}
+
+fn mildest(is_cut_off_due: bool) -> Overdue {
+    if is_cut_off_due { Overdue::Unfinished } else { Overdue::Unanswered }
 }
 
 #[cfg(test)]

@@ -106,21 +106,19 @@ async fn a_question_to_many_thin_segments_takes_little_air_and_blames_only_the_p
 
 #[tokio::test(start_paused = true)]
 async fn an_uplink_that_loses_half_is_found_and_no_other_is_blamed() {
-    let (mut found, mut wrongly_suspected, mut wrongly_poor) = (0, Vec::new(), Vec::new());
+    let mut found = 0;
     for seed in 0..60 {
         let site = Site::new(Grid::uniform([3, 5, 12][seed % 3], 4), seed as u64, 20_000_000).await;
         site.pull(|_| 3).await;
         site.network.set_uplink_loss(SegmentId(seed as u16 % 2), 0.5);
         site.pull(|_| 3).await;
         let ([_, cover], right) = (site.covers().await, if seed % 2 == 0 { Cover::Own } else { few(&[1]) });
-        wrongly_suspected.extend((![&right, &few(&[]), &Cover::MostAreLate].contains(&&cover)).then_some(seed));
+        assert!([&right, &few(&[]), &Cover::MostAreLate].contains(&&cover), "seed {seed}: {cover:?}");
         let poor = site.poor_amid(|_| 3).await;
-        wrongly_poor.extend(poor.iter().filter(|&&it| it != 1 || seed % 2 == 0).map(|&it| (seed, it)));
+        assert!(poor.iter().all(|&it| it == 1 && seed % 2 == 1), "seed {seed}: {poor:?}");
         found += usize::from(cover == right && poor.len() == seed % 2);
     }
     assert!(found >= 55, "{found}");
-    // A known issue: waits on one route alone can have its sound end blamed. There should be none.
-    assert_eq!((wrongly_suspected, wrongly_poor), (vec![54], vec![(54, 2)]));
 }
 
 #[tokio::test(start_paused = true)]

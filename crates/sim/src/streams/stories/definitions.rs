@@ -123,7 +123,7 @@ fn a_name_in_other_letters_still_means_its_table_after_a_restart_on_an_island() 
 }
 
 /// Plays `then` while the holder's uplink loses nine tenths, once its segment has been set apart.
-fn play_apart(then: impl AsyncFn(&Story)) {
+fn play_apart(then: impl AsyncFn(&Story<'_>)) {
     play_on(Grid::uniform(4, 3), "", async |story| {
         let schedule = api::SetSchedule { name: "load".into(), sql: format!("sort {TABLE}"), ..Default::default() };
         story.ask(async |it| it.set_schedule(WHO, schedule.clone()).await).await;
@@ -169,7 +169,7 @@ fn a_box_that_is_set_apart_during_an_alter_takes_every_write_and_loses_none() {
 #[test]
 fn what_such_a_box_takes_for_a_dropped_table_keeps_its_successor_provisional_or_is_in_it() {
     play_apart(async |story| {
-        story.ask(async |it| it.remove_schedule(WHO, "load").await).await;
+        story.ask(async |it| it.remove_schedule(WHO, "load".into()).await).await;
         story.make_table_anew().await;
         story.write(OTHER, Ack::Grid, (0..=900).step_by(2)).await;
         story.write(HOLDER, Ack::Box, [51]).await;
