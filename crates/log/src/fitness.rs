@@ -2,9 +2,11 @@
 //! once it has failed. Trouble that most voters share is no reason to move, since it would meet the next leader too.
 
 use std::collections::BTreeSet;
+use std::future::ready;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_model::{NodeId, SegmentId};
 use xorcast_net::Class;
@@ -18,13 +20,9 @@ use crate::{Release, crowding, reach};
 const LOOK_INTERVAL: Duration = Duration::from_secs(2);
 /// After the others have been asked in vain.
 const REST: Duration = Duration::from_secs(4);
-/// For work of no length to get its turn. It must happen twice.
-const HANG_MIN: Duration = Duration::from_secs(5);
-/// A box that is short of processor time gets so many of its usual stalls more.
-const STALLS_PER_HANG: u32 = 20;
-/// One that would take the leader's place must do far better.
-const PROMPT: Duration = Duration::from_secs(1);
-const ANSWER_WAIT: Duration = Duration::from_secs(5);
+/// Threads that the link has not found to stand still by then are only busy. Like its own time, this doubles with each try.
+const TURN_WAIT: Duration = Duration::from_secs(4);
+const ANSWER_WAIT: Duration = Duration::from_secs(6);
 /// Longer than the pause between two tries at a job.
 const FAILURE_STANDS_FOR: Duration = Duration::from_secs(15);
 /// So a job that fails on every box does not take the lead round and round.
@@ -36,10 +34,10 @@ const FAR_SEGMENTS_MAX: usize = 2;
 pub async fn until_outdone(context: &Context, voter: &Voter) -> (Ailment, Vec<NodeId>) {
     loop {
         sleep(context.pace.stretch(LOOK_INTERVAL)).await;
-        let Some(ailment) = examine(context, voter).await else { continue };
+        let Some(ailment) = examine(context, voter, 0).await else { continue };
         // What held the leader up may have held up all, and be over.
         if let Some(fitter) = fitter_voters(context, voter, ailment).await
-            && examine(context, voter).await == Some(ailment)
+            && examine(context, voter, 1).await == Some(ailment)
         {
             return (ailment, fitter);
         }
@@ -47,12 +45,11 @@ pub async fn until_outdone(context: &Context, voter: &Voter) -> (Ailment, Vec<No
     }
 }
 
-async fn examine(context: &Context, voter: &Voter) -> Option<Ailment> {
+async fn examine(context: &Context, voter: &Voter, tries: u32) -> Option<Ailment> {
     if has_failed_within(voter, FAILURE_STANDS_FOR) {
         return Some(Ailment::Fails);
     }
-    let limit = HANG_MIN + context.link.usual_stall() * STALLS_PER_HANG;
-    if hangs(context, limit).await {
+    if hangs(context, tries).await {
         return Some(Ailment::Hangs);
     }
     let own = context.link.grid().segment_of(context.link.id());
@@ -70,10 +67,18 @@ fn has_failed_within(voter: &Voter, time: Duration) -> bool {
     voter.failed_at.lock().is_some_and(|at: Instant| at.elapsed() < time)
 }
 
-async fn hangs(context: &Context, limit: Duration) -> bool {
-    let service = context.call::<Release>(context.link.id(), Class::Control, &Request::Release);
-    let turns = async { tokio::join!(biased; context.cpu.brief(|| ()), service) };
-    context.disk.is_stuck() || timeout(limit, turns).await.is_err()
+async fn hangs(context: &Context, tries: u32) -> bool {
+    let Context { link, cpu, disk, .. } = context;
+    let turns = [
+        cpu.brief(|| ()).boxed(),
+        cpu.planning(|| ()).boxed(),
+        cpu.scheduling(|| ()).boxed(),
+        cpu.heavy(|| ()).boxed(),
+        context.call::<Release>(link.id(), Class::Control, &Request::Release).map(drop).boxed(),
+    ];
+    let turns = FuturesUnordered::from_iter(turns.map(|it| link.unless_stalled(tries, it)));
+    let limit = TURN_WAIT.mul_f64(link.slowness()) * (1 << tries);
+    disk.is_stuck() || timeout(limit, turns.any(|it| ready(it.is_none()))).await == Ok(true)
 }
 
 /// `None` unless they are at least as many as those that ail, or are up and do not say.
@@ -99,6 +104,6 @@ pub async fn answer(context: &Context, voter: &Voter, leader: NodeId, segment: O
         let limit = sound_reach(context.pace, context.link.round_trip(segment).unwrap_or_default());
         reach::time(context, boxes, limit).await.is_some_and(|it| it < limit)
     };
-    let (hangs, reaches) = tokio::join!(biased; hangs(context, PROMPT), reaches);
+    let (hangs, reaches) = tokio::join!(biased; hangs(context, 0), reaches);
     Fitness { is_sound: !hangs && reaches, has_failed: has_failed_within(voter, FAILURE_MEMORY) }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use tokio::runtime::{Builder, RngSeed};
 use xorcast_catalog::{Config, Role, Wish};
-use xorcast_model::Cpu;
+use xorcast_model::{Cpu, Work};
 
 use crate::harness::*;
 use crate::strikes::*;
@@ -150,12 +150,18 @@ async fn a_leader_whose_threads_hang_goes_unless_all_hang() {
     }
     cluster.client().found(None, within(300)).await.unwrap();
     wait(5).await;
-    let (hung, hour) = (cluster.leader(), Duration::from_secs(3_600));
-    cpus.values().for_each(|cpu| cpu.set_simulated_cost(hour));
-    assert_eq!(cluster.succession(|it| it == hung).await.terms, 0);
-    cpus.iter().filter(|it| *it.0 != hung).for_each(|it| it.1.set_simulated_cost(Duration::ZERO));
-    let found = cluster.succession(|it| it == hung).await;
-    assert!(found.terms == 1 && found.took < Duration::from_secs(20), "{found:?}");
+    for work in [Work::Brief, Work::Planning, Work::Scheduling, Work::Heavy] {
+        let hung = cluster.leader();
+        cpus[&hung].set_simulated_cost(Duration::from_secs(30));
+        assert_eq!(cluster.succession(|it| it == hung).await.terms, 0, "it is only slow");
+        cpus[&hung].set_simulated_cost(Duration::ZERO);
+        cpus.values().for_each(|cpu| cpu.set_simulated_hang(Some(work)));
+        assert_eq!(cluster.succession(|it| it == hung).await.terms, 0, "{work:?}");
+        cpus.iter().filter(|it| *it.0 != hung).for_each(|it| it.1.set_simulated_hang(None));
+        let found = cluster.succession(|it| it == hung).await;
+        assert!(found.terms == 1 && found.took < Duration::from_secs(20), "{work:?}: {found:?}");
+        cpus[&hung].set_simulated_hang(None);
+    }
 }
 
 #[tokio::test(start_paused = true)]
