@@ -150,3 +150,19 @@ On [2,000 boxes](large-grid.md) a leader that ran a tenth of the time kept the l
 A frozen box or a failing disk now offers at once. That has a unit test, and was not timed.
 
 Two more causes are possible, and that run's log could not show them. The offer is made on the threads that also plan the job, and busy voters may have declined. Each offer is now logged.
+
+## A leader that cannot work
+
+The log went on while [the leader's other work failed](bugs/unfit-leader-keeps-the-lead.md), in four different ways.
+
+| Option | Outcome |
+|---|---|
+| A detector for each fault | Not built. That is how the eight places above came about |
+| Any try that fails or is late moves the lead | Not built. Lateness follows the lead, and so does a job that no box can run |
+| The offer counts the leaders that have failed in a row | Not built. It bounds the changes, but a successor with the same hang would accept |
+| **The leader examines itself, then the voters do the same, and then the leader again** | Chosen. It moves only from a box that fails twice to one that passed in between, and only if most voters pass |
+
+The first version gave an empty piece of work 5 s on the brief threads. That could not judge the heavy ones, whose queue may take minutes. The link's record of [whether work moves](../crates/net/src/stalls.rs) can, so all four pools are judged by that.
+
+The tester proposed to count the boxes that only the leader sees down. But a leader that can hear and not send sees none down, and with s = 3 a segment of four would never count. So it sends echoes, by segment.
+A voter must reach that segment as promptly as a sound leader reaches its voters. One echo that gets through would not do, since behind a lossy uplink the leader fails and some voter passes by chance.

@@ -6,8 +6,8 @@
 
 **Cause.** A write asks the log for its table's definition once the last answer is 3 s old. Only a box without a leader went by what it last knew. This one heard its leader often enough, and got no answer in 10 s.
 
-**Not mended.** In 433a1012, a box that is set apart waits 1 s for the answer, and then does as one that is cut off. The simulator's stream tests passed with it. It was taken out, since no test changes or drops a table meanwhile, and the other checks had not run.
+**Fix.** A box that is set apart waits 1 s for the answer, and then does as one that is cut off. This was first made in 433a1012, and taken out until a change of the table had been tested with it.
 
-**Test.** `crates/sim/src/streams/stories/live.rs`: `known_issue_live_figures_lack_a_streams_rows_for_over_two_minutes_behind_an_uplink_that_loses_nine_tenths`, which was the last case of the test above it.
+**Test.** `live_figures_of_a_segment_that_is_set_apart_have_a_streams_unlisted_rows` in `crates/sim/src/streams/stories/live.rs` has its case of 90% again. Two stories in `definitions.rs` alter and drop the table meanwhile.
 
-**Its cost.** Such a box may read a write by an outdated definition, and marks its rows as unconfirmed, as on any island. A write there may still take a second.
+**Cost.** Such a box may read a write by an outdated definition, and marks its rows as unconfirmed, as on any island. A write there may still take a second.

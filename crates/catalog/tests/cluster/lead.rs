@@ -92,6 +92,42 @@ fn a_leader_whose_segment_is_full_keeps_the_lead() {
     assert_eq!([0, 1].map(|seed| replay(seed, crowd_leader(site, 30_000_000, 6, seed))), [0; 2]);
 }
 
+#[test]
+fn known_issue_calls_that_overflow_thin_uplinks_make_the_voters_elect_again_and_again() {
+    let story = async {
+        let cluster = Site { boxes_per_segment: 4, ..WIDE }.up(0).await;
+        let segments = cluster.network.grid().segments();
+        segments.into_iter().for_each(|it| cluster.network.set_uplink_rate(it, Some(8_000_000)));
+        crowd_leader_of(cluster, 6_000_000, 20).await
+    };
+    let changes = replay(0, story);
+    assert!(changes >= 2, "{changes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_issue_a_leader_whose_machine_stalls_for_half_a_second_is_replaced() {
+    let cluster = SMALL.up(0).await;
+    let leader = cluster.leader();
+    cluster.network.pause(leader);
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    cluster.network.resume(leader);
+    wait(2).await;
+    assert_ne!(cluster.leader(), leader);
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_issue_a_second_uplink_that_fails_just_after_one_has_recovered_keeps_the_lead() {
+    let cluster = Site { segments: 7, ..SMALL }.up(0).await;
+    let (first, segment, _writers) = (cluster.leader(), cluster.segment_of_leader(), cluster.keep_writing());
+    cluster.network.set_uplink_rate(segment, Some(500_000));
+    cluster.running[&first].lead().await.lost().await;
+    cluster.network.set_uplink_rate(segment, None);
+    wait(30).await;
+    let second = cluster.leader();
+    cluster.network.set_uplink_rate(cluster.segment_of_leader(), Some(500_000));
+    assert_eq!(cluster.succession(|it| it == second).await.terms, 0);
+}
+
 /// Each new leader's uplink turns thin. Counts the leaders that follow.
 async fn thin_each_leaders_uplink(recovers: bool, seed: u64) -> usize {
     let cluster = Site { segments: 7, ..SMALL }.up(seed).await;

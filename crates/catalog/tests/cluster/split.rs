@@ -39,6 +39,14 @@ async fn half_of_a_grid_takes_input_all_through_its_change_of_voters() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn known_issue_no_input_is_taken_for_20_s_after_the_last_witness_has_gone() {
+    let mut cluster = with_a_table(1, 12, 2).await;
+    cluster.crash(&Vec::from_iter((5..12).map(NodeId)));
+    wait(10).await;
+    assert!(send_input(&cluster).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_voter_gives_up_its_seat_when_the_last_witness_has_gone() {
     let mut cluster = with_a_table(1, 12, 2).await;
     let witnesses = Vec::from_iter((5..12).map(NodeId));

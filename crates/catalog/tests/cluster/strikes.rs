@@ -189,8 +189,11 @@ pub async fn commit_in_flood(site: Site, seed: u64) -> Option<Duration> {
 
 /// Calls from other segments follow the lead, and come no slower when they get no answer. How often does it change?
 pub async fn crowd_leader(site: Site, bits_per_second: u64, seconds: u64, seed: u64) -> usize {
+    crowd_leader_of(site.up(seed).await, bits_per_second, seconds).await
+}
+
+pub async fn crowd_leader_of(mut cluster: Cluster, bits_per_second: u64, seconds: u64) -> usize {
     const CALL: [u8; 1_200] = [0; _];
-    let mut cluster = site.up(seed).await;
     let (grid, _writers, ends_at) = (cluster.network.grid(), cluster.keep_writing(), within(seconds));
     cluster.links.values().for_each(|link| link.serve(FLOOD, async |_, _| Bytes::new()));
     let (mut terms, mut calls, mut callers) = (BTreeSet::new(), JoinSet::new(), cluster.links.values().cycle());

@@ -30,9 +30,15 @@ impl Grid {
     }
 
     fn surviving(s: u8, boxes: usize) -> Self {
+        Self::on_segments(s, &vec![0; boxes])
+    }
+
+    /// With the segment of each box.
+    fn on_segments(s: u8, segments: &[u16]) -> Self {
+        let boxes = segments.len();
         let network = format!("127.{}.{}", rand::random_range(1..255), rand::random_range(1..255));
         let mut grid = Self { site: Site::new(), network, running: BTreeMap::new() };
-        grid.write_inventory(1..=boxes);
+        grid.write_inventory_on((1..).zip(segments.iter().copied()));
         grid.site.ok(&format!("cluster init --cluster c --inventory inventory.csv -s {s}"));
         (1..=boxes).for_each(|index| grid.install(index));
         eventually("the boxes say that they wait to be founded", || {
@@ -56,10 +62,14 @@ impl Grid {
         grid
     }
 
-    /// The segment's number, and so its multicast group, differs from those of other tests.
     fn write_inventory(&self, boxes: impl IntoIterator<Item = usize>) {
-        let segment = self.network.split('.').skip(1).fold(0, |sum, part| sum * 256 + part.parse::<u16>().unwrap());
-        let row = |index| format!("b{index},{}.{index},{segment},200\n", self.network);
+        self.write_inventory_on(boxes.into_iter().map(|index| (index, 0)));
+    }
+
+    /// The segments' numbers, and so their multicast groups, differ from those of other tests.
+    fn write_inventory_on(&self, boxes: impl IntoIterator<Item = (usize, u16)>) {
+        let first = self.network.split('.').skip(1).fold(0, |sum, part| sum * 256 + part.parse::<u16>().unwrap());
+        let row = |(index, segment)| format!("b{index},{}.{index},{},200\n", self.network, first + segment);
         self.site.write(
             "inventory.csv",
             &format!("name,address,segment,mbps\n{}", String::from_iter(boxes.into_iter().map(row))),
