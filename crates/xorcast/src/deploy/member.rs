@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_model::NodeId;
 use xorcast_node::http::{Gate, Tokens};
@@ -122,6 +122,8 @@ pub struct Member {
     has_caught_up: AtomicBool,
     /// Those of the last roster that it fetched before that. The operator's push does not show that it started behind.
     missed_settings: Mutex<Option<String>>,
+    /// It has fetched a roster that the operator's push did not bring it, so others may lack that too.
+    fetched: Notify,
 }
 
 /// Settings are read only at the start.
@@ -140,8 +142,8 @@ impl Member {
         let (saved, roster) = (RosterFile::in_folder(data_dir), Arc::new(file.roster()?));
         let peers = Peers::new(file.operator.clone())?;
         let (obeyed, roster) = (watch::Sender::new(roster.clone()), watch::Sender::new(roster));
-        let (is_in_touch, has_caught_up, missed_settings) = Default::default();
-        let member = Self { file, saved, peers, roster, obeyed, is_in_touch, has_caught_up, missed_settings };
+        let (is_in_touch, has_caught_up, missed_settings, fetched) = Default::default();
+        let member = Self { file, saved, peers, roster, obeyed, is_in_touch, has_caught_up, missed_settings, fetched };
         if let Some(bytes) = member.saved.read()
             && let Err(error) = member.offer(bytes.into()).await
         {
@@ -248,7 +250,11 @@ impl Member {
         if let Some(newer) = newer.as_ref().filter(|_| !self.has_caught_up.load(Ordering::Relaxed)) {
             *self.missed_settings.lock() = self.file.open(newer).and_then(|it| settings_of(&it.config)).ok();
         }
+        let serial = self.roster.borrow().serial();
         let outcome = OptionFuture::from(newer.map(|roster| self.adopt(roster))).await.unwrap_or(Ok(()));
+        if self.roster.borrow().serial() > serial {
+            self.fetched.notify_one();
+        }
         self.is_in_touch.fetch_or(outcome.is_ok(), Ordering::Relaxed);
         outcome.inspect_err(|error| tracing::warn!(%error, "cannot take a newer roster")).is_ok()
     }

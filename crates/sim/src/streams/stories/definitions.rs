@@ -168,14 +168,21 @@ fn a_box_that_is_set_apart_during_an_alter_takes_every_write_and_loses_none() {
 
 #[test]
 fn what_such_a_box_takes_for_a_dropped_table_keeps_its_successor_provisional_or_is_in_it() {
-    play_apart(async |story| {
-        story.ask(async |it| it.remove_schedule(WHO, "load".into()).await).await;
-        story.make_table_anew().await;
-        story.write(OTHER, Ack::Grid, (0..=900).step_by(2)).await;
-        story.write(HOLDER, Ack::Box, [51]).await;
-        story.0.network.set_uplink_loss(SegmentId(1), 0.0);
-        wait(130).await;
-        let found = story.first_window().await;
-        assert!([(450, false), (451, true)].contains(&found), "{found:?}");
-    });
+    let taken = std::cell::Cell::new(0);
+    for pause_s in [0, 3, 10, 20] {
+        play_apart(async |story| {
+            wait(pause_s).await;
+            story.ask(async |it| it.remove_schedule(WHO, "load".into()).await).await;
+            story.make_table_anew().await;
+            // Word of the drop may get through just then.
+            let is_taken = story.try_write(HOLDER, Ack::Box, [51]).await.is_ok();
+            story.0.network.set_uplink_loss(SegmentId(1), 0.0);
+            story.write(OTHER, Ack::Grid, (0..=900).step_by(2)).await;
+            wait(130).await;
+            let found = story.first_window().await;
+            assert!([(450, false), (451, true), (450, !is_taken)].contains(&found), "{pause_s} s: {found:?}");
+            taken.update(|it| it + usize::from(is_taken));
+        });
+    }
+    assert!(taken.get() > 0);
 }

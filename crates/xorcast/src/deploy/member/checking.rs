@@ -1,4 +1,5 @@
 //! A box that starts, wakes or regains the leader compares rosters with it, before it acts on any token.
+//! Either may have the newer one. A box that has had to fetch one compares with others, which may have missed it too.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -7,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use itertools::Itertools;
 use rand::seq::IteratorRandom;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -25,6 +27,8 @@ const PAUSE_MAX: Duration = Duration::from_millis(1_500);
 /// For a push that was lost in a cut too short to notice.
 const NEIGHBOUR_INTERVAL: Duration = Duration::from_secs(3);
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(10);
+/// One may be faulty.
+const TOLD_PER_SEGMENT: usize = 2;
 
 /// Counts the times that the box may have missed a roster.
 pub(super) struct Absences {
@@ -51,15 +55,17 @@ pub(super) struct Checker {
     member: Arc<Member>,
     node: Node,
     absences: parking_lot::Mutex<Absences>,
+    /// The last box that has asked with a higher serial number than this one's.
+    ahead: watch::Sender<Option<NodeId>>,
 }
 
 impl Checker {
     pub fn start(member: Arc<Member>, node: Node) -> Arc<Self> {
         let (leader, counted) = (node.catalog.leader(), Arc::default());
         let absences = Absences { leader, awake_at: Instant::now(), count: 1, made_up: 0, counted }.into();
-        let checker = Arc::new(Self { member, node, absences });
+        let checker = Arc::new(Self { member, node, absences, ahead: watch::Sender::new(None) });
         let own = checker.clone();
-        checker.node.link.serve(NEWER_ROSTER, move |_, request| own.clone().give(request));
+        checker.node.link.serve(NEWER_ROSTER, move |from, request| own.clone().give(from, request));
         checker
     }
 
@@ -84,7 +90,41 @@ impl Checker {
                 sleep(PAUSE_MAX / 5).await;
             }
         };
-        tokio::select! { never = stay_awake => never, never = self.ask_leaders() => never, never = self.ask_neighbours() => never }
+        tokio::select! {
+            never = stay_awake => never,
+            never = self.ask_leaders() => never,
+            never = self.ask_neighbours() => never,
+            never = self.ask_those_ahead() => never,
+            never = self.spread() => never,
+        }
+    }
+
+    async fn ask_those_ahead(&self) -> ! {
+        let mut ahead = self.ahead.subscribe();
+        loop {
+            let other = *ahead.borrow_and_update();
+            futures::future::OptionFuture::from(other.map(|it| self.ask(it))).await;
+            ahead.changed().await.expect("`self` holds the sender");
+        }
+    }
+
+    /// Shows its serial number to its neighbours and the leader. The leader also shows it to some boxes of each segment.
+    async fn spread(&self) -> ! {
+        let link = &self.node.link;
+        loop {
+            self.member.fetched.notified().await;
+            let (grid, leader) = (link.grid(), *self.node.catalog.leader().borrow());
+            let up = grid.nodes().filter(|&it| it != link.id() && link.is_up(it));
+            let (mut told, far): (Vec<_>, Vec<_>) =
+                up.partition(|&it| grid.segment_of(it) == grid.segment_of(link.id()) || Some(it) == leader);
+            if leader == Some(link.id()) {
+                let segments = far.into_iter().into_group_map_by(|&it| grid.segment_of(it));
+                told.extend(segments.into_values().flat_map(|it| it.into_iter().take(TOLD_PER_SEGMENT)));
+            }
+            let serial = cbor::encode(&self.member.roster.borrow().serial());
+            let answers = link.multicall(&told, NEWER_ROSTER, Class::Control, serial);
+            _ = timeout(PAUSE_MAX.mul_f64(link.slowness()), answers.count()).await;
+        }
     }
 
     async fn ask_leaders(&self) -> ! {
@@ -147,7 +187,11 @@ impl Checker {
         has_it && member.until_obeyed().await.is_ok()
     }
 
-    async fn give(self: Arc<Self>, request: Bytes) -> Bytes {
+    async fn give(self: Arc<Self>, from: NodeId, request: Bytes) -> Bytes {
+        let theirs = cbor::decode::<u64>(&request).unwrap_or(0);
+        if theirs > self.member.roster.borrow().serial() {
+            self.ahead.send_replace(Some(from));
+        }
         // A leader answers once it is sure itself. Two that both believe to lead must not wait for each other.
         let leads = || *self.node.catalog.leader().borrow() == Some(self.member.file.id);
         let give_up = Instant::now() + PAUSE_MAX;
@@ -155,10 +199,6 @@ impl Checker {
             sleep(TICK / 10).await;
         }
         let roster = self.member.roster.borrow().clone();
-        if cbor::decode(&request).is_ok_and(|serial: u64| roster.serial() <= serial) {
-            Bytes::new()
-        } else {
-            roster.bytes().clone()
-        }
+        if roster.serial() <= theirs { Bytes::new() } else { roster.bytes().clone() }
     }
 }
