@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use tokio::sync::Mutex;
-use xorcast_log::{Application, Context, LeaderId, Leadership, NoAnswer, StateMachine, Unversioned, Witnessed};
+use xorcast_log::{
+    Application, Context, LeaderId, Leadership, Message, NoAnswer, StateMachine, Unversioned, Witnessed,
+};
 use xorcast_model::{NodeId, cbor};
-use xorcast_net::Class;
+use xorcast_net::{Class, Service};
 
 use crate::hand_in::HandIn;
 use crate::held_cautions::HeldCaution;
@@ -25,6 +27,10 @@ pub struct Hooks {
 
 #[async_trait]
 impl Application for Hooks {
+    fn service(&self) -> Option<Service> {
+        Some(Request::SERVICE)
+    }
+
     fn new_state(&self) -> Box<dyn StateMachine> {
         Box::new(Machine::new(State::default()))
     }

@@ -6,6 +6,7 @@ use std::io;
 use async_trait::async_trait;
 use bytes::Bytes;
 use xorcast_model::NodeId;
+use xorcast_net::Service;
 
 use crate::{ClusterVersion, Context, LeaderId, Leadership, NoAnswer, Opening, SnapshotMeta, Terms, Witnessed};
 
@@ -56,6 +57,11 @@ pub trait Unversioned: Send + Sync {
 
 #[async_trait]
 pub trait Application: Send + Sync {
+    /// Its own, which the leader must answer too.
+    fn service(&self) -> Option<Service> {
+        None
+    }
+
     fn new_state(&self) -> Box<dyn StateMachine>;
 
     fn load_state(&self, saved: &[u8]) -> io::Result<Box<dyn StateMachine>>;

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::future::ready;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
@@ -12,10 +13,10 @@ use xorcast_model::{NodeId, SegmentId};
 use xorcast_net::Class;
 
 use crate::context::Context;
-use crate::message::{Fitness, Request};
+use crate::message::{Fitness, Message, Request};
 use crate::tenure::{Ailment, sound_reach};
 use crate::voter::Voter;
-use crate::{Release, crowding, reach};
+use crate::{crowding, reach};
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(2);
 /// After the others have been asked in vain.
@@ -69,13 +70,16 @@ fn has_failed_within(voter: &Voter, time: Duration) -> bool {
 
 async fn hangs(context: &Context, tries: u32) -> bool {
     let Context { link, cpu, disk, .. } = context;
-    let turns = [
+    let pools = [
         cpu.brief(|| ()).boxed(),
         cpu.planning(|| ()).boxed(),
         cpu.scheduling(|| ()).boxed(),
         cpu.heavy(|| ()).boxed(),
-        context.call::<Release>(link.id(), Class::Control, &Request::Release).map(drop).boxed(),
     ];
+    // An empty request is refused, which is answer enough.
+    let call = |service| link.call(link.id(), service, Class::Control, Bytes::new()).map(drop).boxed();
+    let services = context.application.service().into_iter().chain([Request::SERVICE]);
+    let turns = pools.into_iter().chain(services.map(call));
     let turns = FuturesUnordered::from_iter(turns.map(|it| link.unless_stalled(tries, it)));
     let limit = TURN_WAIT.mul_f64(link.slowness()) * (1 << tries);
     disk.is_stuck() || timeout(limit, turns.any(|it| ready(it.is_none()))).await == Ok(true)

@@ -1,12 +1,14 @@
 //! When the lead moves, and when it stays. All times are simulated.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::runtime::{Builder, RngSeed};
 use xorcast_catalog::{Config, Role, Wish};
 use xorcast_model::{Cpu, Work};
+use xorcast_net::Service;
 
 use crate::harness::*;
 use crate::strikes::*;
@@ -197,6 +199,20 @@ async fn a_leader_whose_threads_hang_goes_unless_all_hang() {
         let found = cluster.succession(|it| it == hung).await;
         assert!(found.terms == 1 && found.took < Duration::from_secs(20), "{work:?}: {found:?}");
         cpus[&hung].set_simulated_hang(None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_log_or_catalog_answers_nobody_goes() {
+    for hung in [Service(16), Service(17)] {
+        let cluster = SMALL.up(0).await;
+        let leader = cluster.leader();
+        cluster.network.intercept(leader, |service, handler| match service == hung {
+            true => Arc::new(|_, _| std::future::pending().boxed()),
+            false => handler,
+        });
+        let found = cluster.succession(|it| it == leader).await;
+        assert!(found.terms == 1 && found.took < Duration::from_secs(20), "{hung:?}: {found:?}");
     }
 }
 
