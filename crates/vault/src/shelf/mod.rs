@@ -3,13 +3,14 @@
 mod bundle;
 mod sharing;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::Instant;
 use xorcast_model::{Cpu, Digest, DiskReserve, NodeId, ObjectId};
 use xorcast_store::{Disk, Reader};
@@ -91,7 +92,8 @@ struct State {
     entries: BTreeMap<ObjectId, Entry>,
     bundles: BTreeMap<BundleId, Shared>,
     /// Packs being written or removed. One change at a time keeps `entries` true to the disk.
-    changing: BTreeSet<ObjectId>,
+    /// Each closes when the change has ended.
+    changing: BTreeMap<ObjectId, watch::Sender<()>>,
     /// Cached indexes with their weights, the oldest first.
     cached: VecDeque<(ObjectId, usize)>,
     cached_chunks: usize,
@@ -250,6 +252,11 @@ impl Shelf {
             shelf.damaged.set(id, false);
             Ok(shard)
         };
+        // A relay may have stopped waiting for the same pack.
+        let under_way = || self.state.lock().changing.get(&id).map(watch::Sender::subscribe);
+        while let Some(mut earlier) = under_way() {
+            _ = earlier.changed().await;
+        }
         self.change(id, store).await.unwrap_or(Err(Refusal::Silent))
     }
 
@@ -304,7 +311,10 @@ impl Shelf {
         id: ObjectId,
         work: impl Future<Output = T> + Send + 'static,
     ) -> Option<T> {
-        self.state.lock().changing.insert(id).then_some(())?;
+        match self.state.lock().changing.entry(id) {
+            btree_map::Entry::Vacant(place) => _ = place.insert(watch::Sender::default()),
+            btree_map::Entry::Occupied(_) => return None,
+        }
         let shelf = self.clone();
         let task = tokio::spawn(async move {
             let result = work.await;

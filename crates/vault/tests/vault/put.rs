@@ -182,10 +182,10 @@ async fn a_slow_box_is_waited_for_if_those_that_are_yet_to_be_asked_are_too_few(
     }
 }
 
-/// The relay does not wait for it. Asked again while it is still writing, it refuses.
+/// The relay does not wait for it, so it is asked again while it is still writing.
 #[tokio::test(start_paused = true)]
-async fn known_issue_an_output_that_needs_a_slow_box_behind_a_relay_is_refused() {
-    assert!(!is_stored_beside(4, None, Purpose::Output).await);
+async fn an_output_that_needs_a_slow_box_behind_a_relay_is_stored() {
+    assert!(is_stored_beside(4, None, Purpose::Output).await);
 }
 
 #[tokio::test(start_paused = true)]
