@@ -16,6 +16,8 @@ const OBJECTS_CHECKED_BLINDLY_MAX: usize = 500;
 const WITNESSES_MAX: usize = 2_000;
 /// Each takes about 40 bytes.
 const UNREADABLE_OBJECTS_MAX: usize = 200_000;
+/// Of the objects that witnesses stand for, so many are asked about at each recheck, in turn.
+const OTHERS_RECHECKED_MAX: usize = 200;
 /// By then its window may have expired.
 const WITNESS_AGE_MAX: Duration = Duration::from_secs(3_600);
 
@@ -107,10 +109,33 @@ impl Lookout {
         short
     }
 
+    /// An old disk or a repair may bring back some objects of a cell, and not their witness. Gives the next turn.
+    async fn recheck_others(&self, turn: usize) -> usize {
+        let mut asked = Vec::new();
+        {
+            let witnesses = self.witnesses.lock();
+            let doubted = witnesses.iter().filter(|it| !it.lacking.is_empty());
+            let others = doubted.flat_map(|it| it.stands_for.iter().map(move |&id| (it, id)));
+            for (witness, id) in others.filter(|it| it.0.object.id != it.1).skip(turn).take(OTHERS_RECHECKED_MAX) {
+                let mut alike = Object { id, ..witness.object.clone() };
+                alike.placement.keepers.retain(|it| witness.lacking.contains(&it.node));
+                asked.push(alike);
+            }
+        }
+        let words = self.vault.words_of_keepers(&asked).await;
+        let found = BTreeSet::from_iter(words.into_iter().filter(|it| it.1).map(|((id, _), _)| id));
+        for witness in self.witnesses.lock().iter_mut().filter(|_| !found.is_empty()) {
+            witness.stands_for.retain(|id| *id == witness.object.id || !found.contains(id));
+        }
+        if asked.len() < OTHERS_RECHECKED_MAX { 0 } else { turn + asked.len() - found.len() }
+    }
+
     /// A box may come back, or get its old disk again.
     pub(super) async fn watch_witnesses(&self) {
+        let mut turn = 0;
         loop {
             sleep(RECHECK_INTERVAL).await;
+            turn = self.recheck_others(turn).await;
             let objects = Vec::from_iter(self.witnesses.lock().iter().map(|it| it.object.clone()));
             let mut verdicts = BTreeMap::from_iter(objects.iter().map(|it| (it.id, None)));
             verdicts.extend(self.unreadable(&objects).await.into_iter().map(|(it, lacking)| (it.id, Some(lacking))));
@@ -131,11 +156,25 @@ impl Lookout {
 #[cfg(test)]
 mod tests {
     use xorcast_model::{Cpu, Grid, SegmentId, Window};
+    use xorcast_net::Link;
     use xorcast_net::sim::Network;
     use xorcast_store::MemoryDisk;
     use xorcast_vault::{FlashCopies, Purpose, Vault, VaultConfig};
 
     use super::*;
+
+    const INPUT: Purpose = Purpose::Input { window: Window { start_unix_s: 0 } };
+
+    async fn boot(network: &Network, disks: &[MemoryDisk], nodes: std::ops::Range<u16>) -> Vec<(Link, Vault, Cpu)> {
+        let (flash_copies, mut boxes) = (FlashCopies::One, Vec::new());
+        let config = VaultConfig { s: 2, r: Some(2), design: None, seed: 0, memory_bytes_max: 1 << 20, flash_copies };
+        for (node, disk) in nodes.map(NodeId).zip(disks) {
+            let (link, cpu) = (network.attach(node), Cpu::simulated());
+            boxes.push((link.clone(), Vault::open(config, link, disk.mount(), cpu.clone()).await.unwrap(), cpu));
+        }
+        sleep(Duration::from_secs(10)).await;
+        boxes
+    }
 
     /// Whether an object is called unreadable after its keepers have restarted, and this has been done to them.
     async fn is_called_unreadable(is_poor: bool, harm: impl Fn(&MemoryDisk, &Cpu)) -> bool {
@@ -145,19 +184,8 @@ mod tests {
     /// The same among so many, and the bytes that the check has cost.
     async fn check(objects: usize, is_poor: bool, harm: impl Fn(&MemoryDisk, &Cpu)) -> (bool, u64) {
         let (network, disks) = (Network::new(Grid::uniform(2, 6), 0), Vec::from_iter((0..12).map(MemoryDisk::new)));
-        let flash_copies = FlashCopies::One;
-        let config = VaultConfig { s: 2, r: Some(2), design: None, seed: 0, memory_bytes_max: 1 << 20, flash_copies };
-        let boot_all = async || {
-            let mut boxes = Vec::new();
-            for (node, disk) in (0..).map(NodeId).zip(&disks) {
-                let (link, cpu) = (network.attach(node), Cpu::simulated());
-                boxes.push((link.clone(), Vault::open(config, link, disk.mount(), cpu.clone()).await.unwrap(), cpu));
-            }
-            sleep(Duration::from_secs(10)).await;
-            boxes
-        };
-        let input = Purpose::Input { window: Window { start_unix_s: 0 } };
-        let object = boot_all().await[0].1.put(vec![vec![7; 5_000].into(); 30], input).await.unwrap();
+        let boot_all = async || boot(&network, &disks, 0..12).await;
+        let object = boot_all().await[0].1.put(vec![vec![7; 5_000].into(); 30], INPUT).await.unwrap();
         (0..12).for_each(|node| network.detach(NodeId(node)));
         let boxes = boot_all().await;
         (0..6).for_each(|node| harm(&disks[node], &boxes[node].2));
@@ -172,6 +200,25 @@ mod tests {
     async fn a_large_window_is_asked_about_only_where_a_disk_is_lost() {
         assert!(matches!(check(5_000, false, |_, _| {}).await, (false, ..5_000)));
         assert!(check(5_000, false, |disk, _| disk.wipe()).await.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_object_that_is_back_is_readable_though_another_of_its_cell_is_lost() {
+        let (network, disks) = (Network::new(Grid::uniform(2, 6), 0), Vec::from_iter((0..12).map(MemoryDisk::new)));
+        let put = async |vault: &Vault| vault.put(vec![vec![7; 5_000].into(); 30], INPUT).await.unwrap();
+        let boxes = boot(&network, &disks, 0..12).await;
+        let (back, images) = (put(&boxes[0].1).await, Vec::from_iter(disks.iter().map(MemoryDisk::snapshot)));
+        let objects = [back, put(&boxes[0].1).await];
+        disks[..6].iter().for_each(MemoryDisk::wipe);
+        let boxes = boot(&network, &disks, 0..12).await;
+        let lookout = Lookout::new(boxes[6].0.clone(), boxes[6].1.clone());
+        let are_unreadable = || objects.each_ref().map(|it| lookout.findings.borrow().unreadable.contains_key(&it.id));
+        lookout.check_packs(&objects).await;
+        assert_eq!(are_unreadable(), [true, true]);
+        disks[..6].iter().zip(&images).for_each(|(disk, image)| disk.roll_back(image));
+        let _returned = boot(&network, &disks, 0..6).await;
+        _ = tokio::time::timeout(3 * RECHECK_INTERVAL, lookout.watch_witnesses()).await;
+        assert_eq!(are_unreadable(), [false, true]);
     }
 
     #[tokio::test(start_paused = true)]
