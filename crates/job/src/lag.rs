@@ -2,16 +2,20 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 use xorcast_net::Link;
 
 /// A round's coordinator waits on top of its crews, and both must leave time for the next delivery.
 const ROUND_GRACE: Duration = Duration::from_secs(2);
 
-/// Resolves once the rest have taken clearly longer than `most` did, and the `grace` on top.
+/// From when the rest have taken clearly longer than most did, and the `grace` on top.
+pub fn rest_lag_from(began: Instant, most_ended: Instant, grace: Duration) -> Instant {
+    most_ended + (most_ended - began) / 4 + grace
+}
+
 pub async fn until_rest_lag(began: Instant, most: impl Future<Output = ()>, grace: Duration) {
     most.await;
-    sleep(began.elapsed() / 4 + grace).await;
+    sleep_until(rest_lag_from(began, Instant::now(), grace)).await;
 }
 
 /// A round then stops waiting for those segments. Their work goes on, and the next round or the job takes it up.

@@ -279,10 +279,10 @@ impl Node {
             return self.hand_out(request).await;
         }
         let failed = |why: String| Error::unavailable(format!("{}: {why}", self.link.grid().name(id)));
-        let call = self.link.call(id, STAGED, Class::Control, cbor::encode(&request));
+        let call = self.link.unless_hung(self.link.call(id, STAGED, Class::Control, cbor::encode(&request)));
         let mut health = self.link.health();
         let reply = tokio::select! { biased;
-            reply = call => reply.map_err(|error| failed(error.to_string()))?,
+            reply = call => reply.ok_or_else(|| failed("it hangs".into()))?.map_err(|error| failed(error.to_string()))?,
             _ = async { health.wait_for(|_| !self.link.is_up(id)).await.map(drop) } => return Err(failed("it is down".into())),
         };
         cbor::decode_compressed::<Reply>(&reply).map_err(|error| failed(error.to_string()))?.map_err(failed)

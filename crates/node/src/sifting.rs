@@ -190,13 +190,14 @@ impl Node {
         let located = chunks.iter().map(|&(place, chunk)| objects[place].locate(chunk)).collect::<Option<Vec<_>>>()?;
         let named = chunks.iter().zip(&located).map(|(at, &(_, number))| (objects[at.0].id, number)).collect();
         let request = wire::encode(&Request { sieve: sieve.clone(), chunks: named, bytes_max });
+        let call = self.link.unless_stalled(0, self.link.call(holder, SIFT, Class::Output, request));
         let until_down = async {
             while self.link.is_up(holder) {
                 sleep(HEALTH_INTERVAL).await;
             }
         };
         let reply: Reply = tokio::select! { biased;
-            reply = self.link.call(holder, SIFT, Class::Output, request) => wire::decode(&reply.ok()?).ok()?,
+            reply = call => wire::decode(&reply?.ok()?).ok()?,
             () = until_down => return None,
         };
         let digests = Vec::from_iter(located.iter().zip(&reply.has).filter(|it| *it.1).map(|it| it.0.0));

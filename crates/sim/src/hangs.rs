@@ -33,7 +33,7 @@ impl FromStr for Organ {
 }
 
 impl World<'_> {
-    /// A disk hangs for good, and the rest until the box restarts.
+    /// Until the box crashes.
     pub fn hang(&self, id: NodeId, organ: Organ) {
         match organ {
             Organ::Disk => self.disks[&id].set_hung(true),

@@ -221,9 +221,11 @@ impl<'a> World<'a> {
     pub fn crash(&self, id: NodeId) {
         self.network.detach(id);
         self.disks[&id].crash();
+        self.disks[&id].set_hung(false);
         self.premises.get(&id).inspect(|premises| premises.spool.crash());
         if let Some(process) = self.running.borrow_mut().remove(&id) {
             process.killed.cancel();
+            process.cpu.set_simulated_hang(None);
             process.node.shut_down();
         }
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use xorcast_model::motion::Waiting;
 use xorcast_model::{Cpu, NodeId, wire};
 use xorcast_net::{Class, Link};
 
@@ -23,6 +24,8 @@ const CALL_BYTES_MAX: u64 = 256 << 10;
 struct Call {
     asks: Vec<Ask>,
     waiters: Vec<oneshot::Sender<Answer>>,
+    /// They end with the call, even for a fetch that hangs before it looks at the answer.
+    waits: Vec<Waiting>,
     bytes: u64,
 }
 
@@ -57,6 +60,7 @@ impl Asker {
             let call = gathering.entry((node, class)).or_default();
             call.asks.push(ask);
             call.waiters.push(waiter);
+            call.waits.push(Waiting::for_call(node, READ.0));
             call.bytes += bytes;
             if call.bytes >= CALL_BYTES_MAX {
                 tokio::spawn(self.clone().send(node, class, std::mem::take(call)));
@@ -74,12 +78,13 @@ impl Asker {
     }
 
     /// The call is given up when no fetch waits for it any more.
-    async fn send(self: Arc<Self>, node: NodeId, class: Class, Call { asks, mut waiters, bytes }: Call) {
+    async fn send(self: Arc<Self>, node: NodeId, class: Class, Call { asks, mut waiters, waits, bytes }: Call) {
         let answers: Vec<Answer> = tokio::select! { biased;
             _ = join_all(waiters.iter_mut().map(oneshot::Sender::closed)) => Vec::new(),
             answers = self.link.call(node, READ, class, wire::encode(&asks)) => reply(answers).unwrap_or_default(),
         };
         self.awaited_bytes.fetch_sub(bytes, Ordering::Relaxed);
+        waits.into_iter().for_each(Waiting::end);
         for (waiter, answer) in waiters.into_iter().zip(answers) {
             drop(waiter.send(answer));
         }

@@ -22,8 +22,6 @@ use crate::{Contents, OBJECT_CHUNKS_MAX, Vault, VaultError, shard};
 const HEDGE_WAIT_MIN: Duration = Duration::from_millis(300);
 /// The answers are given the time that they would take on this fraction of the segment.
 const SEGMENT_FRACTION: u32 = 8;
-/// For boxes that show signs of life, when there is no one else to ask.
-const LAST_RESORT_WAIT: Duration = Duration::from_secs(60);
 const HEALTH_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) type OwnCopies = dyn Fn(Digest) -> BoxFuture<'static, Option<Vec<Bytes>>> + Send + Sync;
@@ -173,6 +171,12 @@ impl<'a> Fetch<'a> {
     }
 
     async fn ask_keepers(&mut self, class: Class) -> bool {
+        let link = &self.vault.0.link;
+        link.hedging_stall(0, self.ask_in_turn(class), || ()).await == Some(true)
+    }
+
+    /// It turns to further keepers long before any stalls.
+    async fn ask_in_turn(&mut self, class: Class) -> bool {
         let inner = &self.vault.0;
         let mut answers = FuturesUnordered::new();
         let (mut progressed, mut latency_max) = (Instant::now(), Duration::ZERO);
@@ -192,14 +196,14 @@ impl<'a> Fetch<'a> {
                     }
                     self.record(node, items, answer) | self.settle().await
                 }
-                Err(_) if progressed.elapsed() < LAST_RESORT_WAIT => {
+                Err(_) => {
                     awaited_bytes_max = inner.asker.awaited_bytes().max(awaited_bytes_max);
                     let patience =
                         HEDGE_WAIT_MIN + latency_max.max(self.vault.airtime(awaited_bytes_max) * SEGMENT_FRACTION);
                     let is_late = progressed.elapsed() > patience;
                     self.give_up_on(|node| !inner.link.is_up(node) || is_late && inner.link.may_hedge(node))
                 }
-                Ok(None) | Err(_) => return false,
+                Ok(None) => return false,
             };
         }
         true

@@ -123,9 +123,10 @@ impl Vault {
     async fn try_reading_on(&self, segment: SegmentId, objects: &[&Object]) -> Result<Readers, VaultError> {
         let link = &self.0.link;
         let readers = link.grid().nodes_on(segment).filter(|&node| link.is_up(node)).take(READERS_MAX).collect_vec();
-        for &node in &readers {
-            let answer = link.call(node, TRY_READING, Class::Repair, wire::encode(&objects)).await;
-            if let Ok(Some(read)) = reply::<Option<BTreeSet<ObjectId>>>(answer) {
+        for (tries, &node) in (0..).zip(&readers) {
+            let answer =
+                link.unless_stalled(tries, link.call(node, TRY_READING, Class::Repair, wire::encode(&objects))).await;
+            if let Some(Ok(Some(read))) = answer.map(reply::<Option<BTreeSet<ObjectId>>>) {
                 return Ok(read.into_iter().map(|id| (id, node)).collect());
             }
         }

@@ -1,11 +1,12 @@
 //! One question that any of several boxes can answer.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use xorcast_model::{JobError, NodeId, SegmentId};
-use xorcast_net::{Class, Link};
+use xorcast_net::{Class, Lateness, Link};
 
 use super::{Attempt, Race};
 use crate::protocol::*;
@@ -13,6 +14,8 @@ use crate::protocol::*;
 /// Whoever gave the order gives up sooner if that segment has failed. So this only ends work that nobody waits for.
 const UNKNOWN_TIME_MAX: Duration = Duration::from_secs(120);
 const FAILURES_MAX: usize = 8;
+/// A box that stalls so often has failed.
+const STALLS_MAX: u32 = 3;
 
 /// Asks the first box, and the next too if that fails, or straggles once `is_due` has resolved. `None` if none could answer.
 pub async fn ask_any<T, A: Future<Output = Outcome<T>>, D: Future>(
@@ -38,11 +41,15 @@ pub async fn ask_segment<R: Request, T, L: Future>(
     let turn = (usize::from(link.id().0) + usize::from(link.id().0) / boxes.len().max(1)) % boxes.len().max(1);
     boxes.rotate_left(turn);
     let (boxes, failed, began) = (Mutex::new(boxes), Mutex::new(Vec::new()), Instant::now());
+    let stalls = AtomicU32::new(0);
     let ask = async |node| {
-        let reply = call(link, node, Class::Plain, request).await;
+        // To keep a question that has stalled would keep its neighbours from being asked again.
+        let reply = link.unless_stalled(stalls.load(Relaxed), call(link, node, Class::Plain, request)).await;
+        let has_failed = reply.as_ref().map_or_else(|| stalls.fetch_add(1, Relaxed) + 1 >= STALLS_MAX, Result::is_err);
+        reply.is_none().then(|| link.note_late(node, Lateness::Severe));
         boxes.lock().retain(|&it| it != node);
-        if reply.is_ok() { &boxes } else { &failed }.lock().push(node);
-        accept(reply?).ok_or_else(|| Failure::of_box("the box has no answer yet"))
+        if has_failed { &failed } else { &boxes }.lock().push(node);
+        accept(reply.ok_or_else(Failure::stalled)??).ok_or_else(|| Failure::of_box("the box has no answer yet"))
     };
     while failed.lock().len() < FAILURES_MAX && began.elapsed() < UNKNOWN_TIME_MAX {
         // To give up on one that has only stalled would have every owner ask it.
@@ -66,7 +73,7 @@ pub async fn ask_segment<R: Request, T, L: Future>(
 mod tests {
     use std::future::pending;
     use std::sync::Arc;
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    use std::sync::atomic::AtomicUsize;
 
     use tokio::time::{sleep, timeout};
     use xorcast_model::{Digest, Grid};

@@ -29,14 +29,10 @@ pub struct Attempt {
 }
 
 /// How much later than its peers an attempt may be.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 pub struct Tolerance {
     pub factor: f64,
     pub grace: Duration,
-}
-
-impl Tolerance {
-    pub const ENDLESS: Self = Self { factor: 1.0, grace: Duration::from_secs(u32::MAX as u64) };
 }
 
 enum Progress {
@@ -60,12 +56,12 @@ pub struct Attempts {
     works: Vec<(Assignment, Progress)>,
     /// Otherwise work that its owner cannot do is given up.
     has_stand_ins: bool,
-    tolerance: Tolerance,
+    tolerance: Option<Tolerance>,
     stragglers: BTreeSet<NodeId>,
 }
 
 impl Attempts {
-    pub fn new(assignments: Vec<Assignment>, has_stand_ins: bool, tolerance: Tolerance) -> Self {
+    pub fn new(assignments: Vec<Assignment>, has_stand_ins: bool, tolerance: Option<Tolerance>) -> Self {
         let open = |assigned| (assigned, Progress::Open { running: Vec::new(), tried: Vec::new() });
         Self {
             works: assignments.into_iter().map(open).collect(),
@@ -83,9 +79,9 @@ impl Attempts {
         matches!(self.works[work].1, Progress::Open { .. })
     }
 
-    /// Otherwise nothing changes until an attempt ends or straggles.
+    /// Otherwise nothing changes until an attempt ends, straggles or stalls.
     pub fn needs_clock(&self) -> bool {
-        self.tolerance != Tolerance::ENDLESS || self.works.iter().any(|it| it.1.is_unattended())
+        self.tolerance.is_some() || self.works.iter().any(|it| it.1.is_unattended())
     }
 
     pub fn stragglers(&self) -> &BTreeSet<NodeId> {
@@ -197,6 +193,7 @@ impl Attempts {
 
     /// Owners that answer, but are far slower for their bytes than most of their cell. A stand-in has more to do than any of those.
     pub fn late(&self, now: Duration) -> Vec<NodeId> {
+        let Some(Tolerance { factor, grace }) = self.tolerance else { return Vec::new() };
         let mut cells = BTreeMap::<_, (usize, Vec<(Duration, u64)>)>::new();
         for (assigned, progress) in &self.works {
             let (all, ended) = cells.entry(assigned.neighbours.first()).or_default();
@@ -207,7 +204,7 @@ impl Attempts {
             let (all, ended) = &cells[&assigned.neighbours.first()];
             let slowest = ended.iter().map(|it| it.0).max().unwrap_or_default();
             let size = assigned.bytes as f64 / ended.iter().map(|it| it.1).max().unwrap_or(0).max(1) as f64;
-            let allowed = slowest.mul_f64(self.tolerance.factor * size.clamp(1.0, 1e3)) + self.tolerance.grace;
+            let allowed = slowest.mul_f64(factor * size.clamp(1.0, 1e3)) + grace;
             ended.len() * 4 >= all * ENDED_QUARTERS_MIN && now - began > allowed
         };
         let late_owner = |(assigned, progress): &(Assignment, Progress)| {
@@ -235,7 +232,7 @@ impl Attempts {
 mod tests {
     use super::*;
 
-    const TOLERANCE: Tolerance = Tolerance { factor: 1.5, grace: Duration::from_millis(50) };
+    const TOLERANCE: Option<Tolerance> = Some(Tolerance { factor: 1.5, grace: Duration::from_millis(50) });
 
     fn ms(ms: u64) -> Duration {
         Duration::from_millis(ms)

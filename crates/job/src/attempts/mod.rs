@@ -1,4 +1,6 @@
 //! Has several pieces of work done, each by its own box or by a neighbour in its place. It carries out what `choice` decides.
+//!
+//! An attempt that stalls always gets a stand-in, whatever its peers' times and its pings say.
 
 mod any;
 mod choice;
@@ -10,9 +12,10 @@ use std::time::Duration;
 use futures::future::{AbortHandle, OptionFuture, abortable};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use xorcast_model::{JobError, NodeId};
-use xorcast_net::Link;
+use xorcast_net::{Lateness, Link};
 
 pub use self::any::{ask_any, ask_segment};
 use self::choice::Attempts;
@@ -27,7 +30,8 @@ pub struct Race<'a> {
     pub assignments: Vec<Assignment>,
     /// Otherwise work that its owner cannot do is given up.
     pub has_stand_ins: bool,
-    pub tolerance: Tolerance,
+    /// `None` if the attempts' times say nothing about each other.
+    pub tolerance: Option<Tolerance>,
     /// Slow answers to pings are reason enough to ask another box.
     pub pings: bool,
     /// Input that one box could not get, another could not either.
@@ -48,7 +52,7 @@ enum Event<T> {
 impl<'a> Race<'a> {
     /// For pieces of work that differ too much to be judged by each other's times.
     pub fn in_turn(link: &'a Link, assignments: Vec<Assignment>, pings: bool) -> Self {
-        Self { link, assignments, has_stand_ins: true, tolerance: Tolerance::ENDLESS, pings, is_input_alike: false }
+        Self { link, assignments, has_stand_ins: true, tolerance: None, pings, is_input_alike: false }
     }
 
     /// `start` is also told the stragglers so far. Fails only if the query is at fault.
@@ -80,6 +84,7 @@ impl<'a> Race<'a> {
         let mut finish = Finish { done: owners.iter().map(|_| None).collect(), mishaps: Vec::new() };
         let (mut attempts, began) = (Attempts::new(assignments, self.has_stand_ins, self.tolerance), Instant::now());
         let (mut events, mut handles) = (FuturesUnordered::new(), BTreeMap::<usize, Vec<AbortHandle>>::new());
+        let ((stall, mut stalled), mut stalls) = (mpsc::unbounded_channel(), vec![0; owners.len()]);
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -89,7 +94,9 @@ impl<'a> Race<'a> {
                 if node != owners[work] {
                     finish.mishaps.push(Mishap::StandIn { owner: owners[work], node });
                 }
-                let ending = start(attempt, attempts.stragglers()).map(move |it| Event::Ended(attempt, it));
+                let (working, stall) = (start(attempt, attempts.stragglers()), stall.clone());
+                let ending = link.hedging_stall(stalls[work], working, move || _ = stall.send(attempt));
+                let ending = ending.map(move |it| Event::Ended(attempt, it.unwrap_or_else(|| Err(Failure::stalled()))));
                 // Whatever has made the others late may do so to this box, so each is left alone for longer.
                 let patience = began.elapsed() * u32::from(node != owners[work]);
                 let (patience, lags) = (OptionFuture::from((!patience.is_zero()).then(|| sleep(patience))), &lags);
@@ -105,6 +112,11 @@ impl<'a> Race<'a> {
             }
             let event = tokio::select! { biased;
                 Some(event) = events.next() => event.ok(),
+                Some(Attempt { work, node }) = stalled.recv() => {
+                    stalls[work] += 1;
+                    link.note_late(node, Lateness::Severe);
+                    Some(Event::Straggles(node))
+                }
                 _ = ticks.tick(), if attempts.needs_clock() => {
                     attempts.late(began.elapsed()).into_iter().for_each(|node| attempts.hedge(node));
                     None

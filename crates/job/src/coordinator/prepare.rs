@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{OptionFuture, try_join_all};
 use futures::stream::FuturesUnordered;
+use tokio::sync::Notify;
 use tokio::time::sleep;
 use xorcast_coding::{Mask, members_of};
 use xorcast_model::engine::{Token, TokenRange};
@@ -66,7 +67,8 @@ async fn prepare_cell(
     let mut sends_spec = outlined.spec.len() <= UNASKED_SPEC_BYTES_MAX;
     let can_wait =
         !counts && outlined.manifests.iter().map(|it| it.len()).sum::<usize>() > PROMPTLY_ANNOUNCED_BYTES_MAX;
-    let ask = |delegate: u8, usable, sends_spec: bool| {
+    let stalled = &Notify::new();
+    let ask = |delegate: u8, usable, sends_spec: bool, tries| {
         let (spec, manifest) = (sends_spec.then(|| outlined.spec.clone()), outlined.manifests[cell].clone());
         let request = Prepare {
             stage,
@@ -79,7 +81,14 @@ async fn prepare_cell(
             knows_census: known.censuses.contains_key(&cell),
         };
         let class = if can_wait { Class::Plain } else { request.class() };
-        async move { (delegate, sends_spec, call(link, outline.node(delegate), class, &PrepareCell(request)).await) }
+        let node = outline.node(delegate);
+        let hedge = move || {
+            link.note_late(node, Lateness::Severe);
+            stalled.notify_one();
+        };
+        let answer =
+            link.hedging_stall(tries, async move { call(link, node, class, &PrepareCell(request)).await }, hedge);
+        async move { (delegate, sends_spec, answer.await.unwrap_or_else(|| Err(Failure::stalled()))) }
     };
     let (mut asked, mut calls): (Mask, _) = (0, FuturesUnordered::new());
     loop {
@@ -91,7 +100,7 @@ async fn prepare_cell(
         let delay = WATCH_DELAY * (1 << calls.len().min(16));
         let falls_behind = OptionFuture::from(next.map(|delegate| {
             asked |= 1 << delegate;
-            calls.push(ask(delegate, usable, sends_spec));
+            calls.push(ask(delegate, usable, sends_spec, calls.len() as u32));
             async move {
                 sleep(delay).await;
                 link.keeps_straggling(outline.node(delegate)).await;
@@ -102,6 +111,7 @@ async fn prepare_cell(
         let (delegate, had_spec, answer) = tokio::select! { biased;
             Some(answer) = calls.next() => answer,
             Some(()) = falls_behind => continue,
+            () = stalled.notified(), if next.is_some() => continue,
             else => break,
         };
         asked &= !(1 << delegate);

@@ -27,6 +27,10 @@ impl Failure {
         Self::Box(reason.to_owned())
     }
 
+    pub fn stalled() -> Self {
+        Self::of_box("the box answers pings, but its work does not move")
+    }
+
     pub fn into_job_error(self, node: NodeId) -> JobError {
         match self {
             Self::Box(reason) => JobError::Unavailable { reason, nodes: vec![node] },
@@ -81,7 +85,10 @@ pub async fn call<R: Request>(link: &Link, peer: NodeId, class: Class, request: 
 /// Fails unless the stage's coordinator answers that it still runs it.
 pub async fn check_running(link: &Link, stage: StageRef) -> Outcome<()> {
     let request = Describe { stage: stage.key, part: StagePart::Nothing };
-    call(link, stage.coordinator, Class::Control, &request).await.map(drop)
+    link.unless_hung(call(link, stage.coordinator, Class::Control, &request))
+        .await
+        .ok_or_else(Failure::stalled)?
+        .map(drop)
 }
 
 pub fn multicall<R: Request>(

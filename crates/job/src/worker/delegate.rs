@@ -9,6 +9,7 @@ use futures::{Stream, StreamExt};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use xorcast_coding::Mask;
+use xorcast_model::motion::{self, Motion};
 use xorcast_model::{JobError, NodeId};
 use xorcast_net::{Class, Cohort, Link, Tolerance};
 
@@ -82,10 +83,12 @@ pub async fn begin_wave(worker: Arc<Shared>, BeginWave(order): BeginWave) -> Out
     }));
     let end = EndWave { stage: order.stage, wave: order.id, cell: order.cell, invited, senders: ready };
     let (ending, (tell_end, ended)) = (stage.clone(), oneshot::channel());
-    stage.endings.lock().insert(order.id, ended);
-    stage.spawn(async move { tell_end.send(drain_and_close(&ending, end, import_for(&ending, order, ready)).await) });
+    let motion = Motion::default();
+    stage.endings.lock().insert(order.id, (motion.clone(), ended));
+    let ending = async move { tell_end.send(drain_and_close(&ending, end, import_for(&ending, order, ready)).await) };
+    stage.spawn(motion.scope(ending));
 
-    let load = load.await.unwrap_or_default();
+    let load = motion::bounded(load).await.unwrap_or_default();
     Ok(WaveSummary { ready, load, multicast_is_failing: link.multicast_is_failing(), excuse })
 }
 
@@ -93,7 +96,7 @@ pub async fn end_wave(worker: Arc<Shared>, request: EndWave) -> Outcome<Drained>
     let stage = worker.stage(request.stage).await?;
     let under_way = stage.endings.lock().remove(&request.wave);
     match under_way {
-        Some(ended) => ended.await.map_err(|_| Failure::of_box("the stage is over"))?,
+        Some((motion, ended)) => motion.carry(ended).await.map_err(|_| Failure::of_box("the stage is over"))?,
         None => drain_and_close(&stage, request, async {}).await,
     }
 }
@@ -136,6 +139,17 @@ async fn drain_and_close(
 
 /// Takes answers until all have come, or the rest lag their peers or straggle. Also gives the commonest failure.
 async fn answers_in_time<T>(
+    link: &Link,
+    outline: &CellOutline,
+    asked: Mask,
+    replies: impl Stream<Item = (NodeId, Outcome<T>)> + Unpin,
+    tolerances: &[Tolerance],
+) -> Outcome<(BTreeMap<u8, T>, Option<String>)> {
+    let answers = link.unless_hung(answers_by_peers(link, outline, asked, replies, tolerances)).await;
+    answers.unwrap_or_else(|| Ok((BTreeMap::new(), Some("its work does not move".into()))))
+}
+
+async fn answers_by_peers<T>(
     link: &Link,
     outline: &CellOutline,
     asked: Mask,

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use xorcast_coding::Layout;
 use xorcast_model::engine::TokenRange;
 use xorcast_model::{Blob, Digest, NodeId, wire};
-use xorcast_net::Class;
+use xorcast_net::{Class, Link};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Shared;
@@ -107,7 +107,7 @@ pub async fn arrange(stage: &StageState, members: &[NodeId], request: Import) {
         link,
         assignments: neighbours[..importers].iter().map(assignment).collect(),
         has_stand_ins: true,
-        tolerance: TOLERANCE,
+        tolerance: Some(TOLERANCE),
         pings: false,
         is_input_alike: true,
     };
@@ -147,15 +147,16 @@ pub async fn import(worker: Arc<Shared>, request: Import) -> Outcome<()> {
         let (some, request) = (Vec::from_iter(pulled.drain(..pulled.iter().take_while(fits).count())), request.clone());
         let receivers = Vec::from_iter(request.receivers.iter().copied().filter(|&node| link.is_up(node)));
         let message = stage.env.cpu.brief(move || bundle(&request, some)).await?;
-        stage
-            .spawn(until_most_have(multicall(link, &receivers, Class::Plain, &message), receivers.len()).await.count());
+        stage.spawn(
+            until_most_have(link, multicall(link, &receivers, Class::Plain, &message), receivers.len()).await.count(),
+        );
     }
     Ok(())
 }
 
 /// Gives the replies that are still to come.
-pub async fn until_most_have<S: Stream + Unpin>(mut replies: S, receivers: usize) -> S {
-    replies.by_ref().take(receivers / 2 + 1).count().await;
+pub async fn until_most_have<S: Stream + Unpin>(link: &Link, mut replies: S, receivers: usize) -> S {
+    link.unless_stalled(0, replies.by_ref().take(receivers / 2 + 1).count()).await;
     drop(timeout(REPAIR_WAIT_MAX, replies.by_ref().count()).await);
     replies
 }

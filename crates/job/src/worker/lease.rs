@@ -53,9 +53,9 @@ impl Shared {
         let (link, grid) = (&self.env.link, self.env.link.grid());
         let segment = grid.segment_of(link.id()).filter(|&it| Some(it) != grid.segment_of(stage.coordinator));
         let speaker = segment.and_then(|it| grid.nodes_on(it).filter(|&node| link.is_up(node)).last());
-        match call(link, speaker.unwrap_or(link.id()), Class::Control, &Vouch(stage)).await {
-            Ok(runs) => runs,
-            Err(_) => self.vouch(stage).await,
+        match link.unless_hung(call(link, speaker.unwrap_or(link.id()), Class::Control, &Vouch(stage))).await {
+            Some(Ok(runs)) => runs,
+            _ => self.vouch(stage).await,
         }
     }
 

@@ -1,7 +1,7 @@
 //! The objects of lookup tables, which a box fetches once and keeps from job to job.
 //!
 //! All boxes of a segment need them at about the same time. So each object has a relay on each segment, which fetches it
-//! and multicasts it to its neighbours. If the relay straggles, the next box in the object's order takes its place.
+//! and multicasts it to its neighbours. If the relay straggles or stalls, the next box in the object's order takes its place.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, oneshot};
+use xorcast_model::motion::Motion;
 use xorcast_model::{Blob, Digest, MemoryBudget, NodeId, Object, Scratch, wire};
 use xorcast_net::{Class, Link};
 
@@ -50,6 +51,8 @@ struct Replica {
     /// From then on, it is sent only to those who ask.
     was_multicast: AtomicBool,
     sending: tokio::sync::Mutex<()>,
+    /// Of fetching and sending it.
+    motion: Motion,
 }
 
 impl Lookups {
@@ -68,14 +71,15 @@ impl Lookups {
         let (link, replica) = (&env.link, self.replica(object.digest, object.bytes));
         let obtain = async {
             let request = Relay(object.clone());
-            for relay in relays(link, object.digest).take_while(|&relay| relay != link.id()) {
+            for (tries, relay) in (0..).zip(relays(link, object.digest).take_while(|&relay| relay != link.id())) {
+                let asking = link.unless_stalled(tries, call(link, relay, Class::Control, &request));
                 tokio::select! { biased;
                     // The relay cannot reach the object, but this box may.
-                    reply = call(link, relay, Class::Control, &request) => if let Err(Failure::Job(_)) = reply { break },
+                    reply = asking => if let Some(Err(Failure::Job(_))) = reply { break },
                     () = link.straggles(relay) => {}
                 }
             }
-            self.fetch(env, object, &replica).await
+            replica.motion.carry(self.fetch(env, object, &replica)).await
         };
         tokio::select! { biased;
             chunks = replica.chunks.wait() => Ok(chunks.clone()),
@@ -119,10 +123,10 @@ impl Lookups {
         Ok(())
     }
 
-    async fn relay(&self, env: &Env, asker: NodeId, object: &Object) -> Outcome<()> {
-        let (link, replica) = (&env.link, self.replica(object.digest, object.bytes));
+    async fn relay(&self, env: &Env, asker: NodeId, object: &Object, replica: &Replica) -> Outcome<()> {
+        let link = &env.link;
         replica.askers.lock().insert(asker);
-        self.fetch(env, object, &replica).await?;
+        self.fetch(env, object, replica).await?;
         let _turn = replica.sending.lock().await;
         let mut receivers = Vec::from_iter(std::mem::take(&mut *replica.askers.lock()));
         if !replica.was_multicast.swap(true, Ordering::Relaxed) {
@@ -134,11 +138,14 @@ impl Lookups {
         let chunks = replica.chunks.wait().await.clone();
         let chunks = env.cpu.brief(move || chunks.iter().map(Blob::read_all).collect::<Result<_, _>>()).await?;
         let mut replies = multicall(link, &receivers, Class::Plain, &Relayed { digest: object.digest, chunks });
-        while let Some((node, reply)) = replies.next().await {
-            if reply.is_ok() {
-                replica.askers.lock().remove(&node);
+        let hearing = async {
+            while let Some((node, reply)) = replies.next().await {
+                if reply.is_ok() {
+                    replica.askers.lock().remove(&node);
+                }
             }
-        }
+        };
+        link.unless_stalled(0, hearing).await;
         Ok(())
     }
 }
@@ -146,7 +153,10 @@ impl Lookups {
 pub async fn relay(worker: Arc<Shared>, asker: NodeId, Relay(object): Relay) -> Outcome<()> {
     // Others wait for it too, so it goes on even if this asker gives up.
     let (relay, (tell, told)) = (worker.clone(), oneshot::channel());
-    worker.spawn(async move { tell.send(relay.caches.lookups.relay(&relay.env, asker, &object).await) });
+    let replica = worker.caches.lookups.replica(object.digest, object.bytes);
+    let motion = replica.motion.clone();
+    let relaying = async move { tell.send(relay.caches.lookups.relay(&relay.env, asker, &object, &replica).await) };
+    worker.spawn(motion.carry(relaying));
     told.await.map_err(|_| Failure::of_box("the box is shutting down"))?
 }
 

@@ -115,7 +115,8 @@ impl StageState {
             self.mapping_of(&stage, input, unit).await.map(|mapped| *mapping = Some(mapped))
         };
         let mapping: Vec<_> = unmapped.map(map).collect();
-        stream::iter(mapping).buffer_unordered(UNITS_MAPPED_AT_ONCE).try_collect::<()>().await?;
+        let mapping = async { stream::iter(mapping).buffer_unordered(UNITS_MAPPED_AT_ONCE).try_collect::<()>().await };
+        self.preparing(mapping).await?;
         let has_slots = self.spec.standing.as_ref().map(|standing| standing.has_slots);
         Ok(MapOutput { stage, has_slots, units: mappings.into_iter().map(|it| it.expect("just mapped")).collect() })
     }

@@ -27,6 +27,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
+use xorcast_model::motion::Motion;
 use xorcast_model::{Cpu, Digest, JobError, JobStats, NodeId, Output, wire};
 use xorcast_net::Class;
 
@@ -65,6 +66,7 @@ pub(crate) struct Shared {
     sending: tokio::sync::Mutex<()>,
     /// For ordinary jobs, and for those in the background.
     reducing: [Arc<Semaphore>; 2],
+    reduces: Motion,
     stop: CancellationToken,
 }
 
@@ -89,6 +91,7 @@ impl Worker {
             waves: Waves::default(),
             sending: Default::default(),
             reducing: std::array::from_fn(|_| Arc::new(Semaphore::new(reduces_at_once))),
+            reduces: Motion::default(),
             stop,
         });
         shared.serve(|worker, _, request| delegate::prepare_cell(worker, request));

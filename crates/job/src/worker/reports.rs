@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 use xorcast_model::NodeId;
+use xorcast_model::motion::Motion;
 use xorcast_net::{Class, Link};
 
 use super::Shared;
@@ -22,12 +23,12 @@ type Waiting = ((NodeId, TaskEnded), oneshot::Sender<Outcome<()>>);
 
 /// By coordinator. Each report's task is waiting for it to arrive.
 #[derive(Default)]
-pub struct Outbox(Mutex<BTreeMap<NodeId, Vec<Waiting>>>);
+pub struct Outbox(Mutex<BTreeMap<NodeId, Vec<Waiting>>>, Motion);
 
 pub async fn send(link: &Link, coordinator: NodeId, delegate: Option<NodeId>, ended: TaskEnded) {
     let request = PassOn { coordinator, ended };
     if let Some(delegate) = delegate
-        && call(link, delegate, Class::Control, &request).await.is_ok()
+        && let Some(Ok(())) = link.unless_stalled(0, call(link, delegate, Class::Control, &request)).await
     {
         return;
     }
@@ -49,15 +50,17 @@ pub async fn pass_on(worker: Arc<Shared>, from: NodeId, PassOn { coordinator, en
         waiting.len() == 1
     };
     if is_first {
-        worker.spawn(flush(worker.clone(), coordinator));
+        worker.spawn(worker.outbox.1.scope(flush(worker.clone(), coordinator)));
     }
-    told.await.map_err(|_| Failure::of_box("the box is shutting down"))?
+    worker.outbox.1.carry(told).await.map_err(|_| Failure::of_box("the box is shutting down"))?
 }
 
 async fn flush(worker: Arc<Shared>, coordinator: NodeId) {
     sleep(GATHERING_TIME).await;
     let waiting = worker.outbox.0.lock().remove(&coordinator).unwrap_or_default();
     let (reports, senders): (_, Vec<_>) = waiting.into_iter().unzip();
-    let outcome = call(&worker.env.link, coordinator, Class::Control, &TasksEnded(reports)).await;
+    let (link, request) = (&worker.env.link, TasksEnded(reports));
+    let outcome = link.unless_hung(call(link, coordinator, Class::Control, &request)).await;
+    let outcome = outcome.unwrap_or_else(|| Err(Failure::stalled()));
     senders.into_iter().for_each(|sender| _ = sender.send(outcome.clone()));
 }

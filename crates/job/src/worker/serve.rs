@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 use xorcast_model::engine::{EngineError, SLOTS, Token};
+use xorcast_model::motion::{self, Motion};
 
 use super::Shared;
 use super::seal::Seal;
@@ -42,7 +43,7 @@ pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared>
 
     // The delegate may stop waiting for this box, which should still be ready for a later wave.
     let (ahead, (tell, told)) = (stage.clone(), oneshot::channel());
-    stage.spawn(async move {
+    stage.spawn(Motion::default().carry(async move {
         let census = count(&ahead, cell, &counted).await;
         let has_waves = !ahead.spec.info.combines && ahead.spec.standing.is_none();
         if has_waves && census.as_ref().is_ok_and(|it| !is_sparse(it.bytes(), input_bytes)) {
@@ -50,7 +51,7 @@ pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared>
         }
         drop(tell.send(census));
         ahead.map_batches(cell, &rest).await
-    });
+    }));
     let census = told.await.map_err(|_| Failure::of_box("the stage has ended"))??;
     settle_earlier_tasks(&worker, &stage).await;
     let is_news = |result: &&TaskResult| request.known_results.binary_search(&result.ranges[0].first).is_err();
@@ -69,7 +70,7 @@ async fn settle_earlier_tasks(worker: &Shared, stage: &StageState) {
         worker.waves.close_all(&keys).await;
         stage.working.write().await
     };
-    drop(timeout(wait, settling).await);
+    drop(motion::bounded(timeout(wait, settling)).await);
     worker.drop_stages(|it| twins.contains(&it.key));
 }
 

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, RwLock, Semaphore, oneshot};
+use tokio::sync::{OnceCell, OwnedRwLockReadGuard, RwLock, RwLockWriteGuard, Semaphore, oneshot};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use xorcast_model::engine::{EngineError, Mapped, Resources, STAGE_SEMANTICS, Stage, TokenRange};
+use xorcast_model::motion::Motion;
 use xorcast_model::{Blob, Digest, NodeId, Scratch, wire};
 use xorcast_net::{Class, Lateness};
 use xorcast_vault::HeldReader;
@@ -38,11 +39,11 @@ pub struct StageState {
     pub finished: Arc<Mutex<Vec<TaskResult>>>,
     /// The finished results that are not stored yet.
     pub held: Arc<Mutex<BTreeMap<Vec<TokenRange>, Results>>>,
-    /// Each task holds this for reading until it has its result.
-    pub working: Arc<RwLock<()>>,
+    pub working: Working,
     pub pulls: PullWindow,
     /// The waves that this box began as their delegate, until the coordinator asks how they ended.
-    pub endings: Mutex<BTreeMap<WaveId, oneshot::Receiver<Outcome<Drained>>>>,
+    pub endings: Mutex<BTreeMap<WaveId, Ending>>,
+    pub motions: Motions,
     pub imports: Imports,
     /// In a stage that writes the output from them.
     pub mapped_bundles: Mutex<BTreeMap<BundleId, MappedBundle>>,
@@ -60,6 +61,36 @@ pub struct StageState {
     wanted: Mutex<Option<Arc<CancelOnDrop>>>,
 }
 
+/// Of the work that requests share, so that one which waits for another's is seen to move. No kind is a part of itself, or
+/// watches a call whose handler is of the same kind: a hung one would seem to move for ever.
+#[derive(Default)]
+pub struct Motions {
+    pub orders: Motion,
+    pub imports: Motion,
+    pub updates: Motion,
+    pub bundles: Motion,
+    /// Plans and maps.
+    input: Motion,
+}
+
+/// The box's part in the stage's waves. Each task holds this for reading until it has its result.
+#[derive(Clone, Default)]
+pub struct Working {
+    lock: Arc<RwLock<()>>,
+    pub motion: Motion,
+}
+
+impl Working {
+    pub async fn read(&self) -> OwnedRwLockReadGuard<()> {
+        self.lock.clone().read_owned().await
+    }
+
+    pub async fn write(&self) -> RwLockWriteGuard<'_, ()> {
+        self.motion.carry(self.lock.write()).await
+    }
+}
+
+type Ending = (Motion, oneshot::Receiver<Outcome<Drained>>);
 type MappedBundle = Arc<OnceCell<Vec<Arc<dyn Mapped>>>>;
 type PulledBundle = Arc<OnceCell<Blob>>;
 type Sides = Arc<OnceLock<Vec<Side<Blob>>>>;
@@ -151,9 +182,10 @@ impl StageState {
             stop,
             finished,
             held,
-            working: Arc::default(),
+            working: Working::default(),
             pulls: PullWindow::new(),
             endings: Mutex::default(),
+            motions: Motions::default(),
             imports: Imports::default(),
             mapped_bundles: Mutex::default(),
             pulled_bundles: Mutex::default(),
@@ -238,6 +270,11 @@ impl StageState {
         self.outline(cell).member(self.env.link.id()).ok_or_else(|| Failure::of_box("not a member of the cell"))
     }
 
+    /// For work on the plan or the input. A standing stage's layers share that.
+    pub fn preparing<F: Future>(&self, work: F) -> impl Future<Output = F::Output> + use<F> {
+        self.planner.as_deref().unwrap_or(self).motions.input.carry(work)
+    }
+
     pub async fn engine(&self) -> Outcome<&Arc<dyn Stage>> {
         self.planner.as_deref().unwrap_or(self).own_engine().await
     }
@@ -265,7 +302,10 @@ impl StageState {
             let cpu = &self.env.cpu;
             Outcome::Ok(if is_brief { cpu.planning(plan).await } else { cpu.heavy(plan).await }?)
         };
-        self.engine.get_or_try_init(plan).await
+        match self.engine.get() {
+            Some(engine) => Ok(engine),
+            None => self.preparing(self.engine.get_or_try_init(plan)).await,
+        }
     }
 
     /// Asks the coordinator for the cell's manifest, unless it is known or given.

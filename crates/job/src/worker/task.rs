@@ -255,7 +255,8 @@ pub async fn reduce(
 ) -> Outcome<Results> {
     let (env, engine) = (&stage.env, stage.engine().await?.clone());
     let (writes_output, mut results) = (stage.spec.info.writes_output, Results::new(env.resources.scratch.clone()));
-    let permit = worker.reducing[usize::from(stage.spec.is_background)].clone().acquire_owned().await;
+    let permit =
+        worker.reduces.carry(worker.reducing[usize::from(stage.spec.is_background)].clone().acquire_owned()).await;
     let cancel = CancelOnDrop(Arc::default());
     let cancelled = cancel.0.clone();
     let reduce = move || {
@@ -269,7 +270,7 @@ pub async fn reduce(
             results
         })
     };
-    Ok(env.cpu.heavy(reduce).await?)
+    Ok(worker.reduces.carry(env.cpu.heavy(reduce)).await?)
 }
 
 fn is_inline(stage: &StageState, results: &Results) -> bool {

@@ -9,6 +9,7 @@ use xorcast_toy::Row;
 use xorcast_vault::Purpose;
 
 use crate::cluster::*;
+use crate::hangs::Hang;
 
 const FEW_ROWS: Setup = Setup { rows_per_box: 100, keys_per_segment: 20, ..SMALL };
 const LOOKUP_ROWS: u32 = 100_000;
@@ -45,6 +46,17 @@ async fn each_version_enters_a_segment_once_and_is_multicast_once() {
     for (id, lookup, copies_max) in [(0, &old, 2.6), (1, &old, 0.3), (2, &new, 2.6), (3, &old, 0.3)] {
         let copies = join(&mut cluster, id, lookup).await;
         assert!(copies < copies_max, "job {id}: {copies}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn relays_that_hang_are_replaced() {
+    for node in 8..16 {
+        let mut cluster = Cluster::start(FEW_ROWS).await;
+        let (lookup, began) = (version(&cluster, 0).await, tokio::time::Instant::now());
+        cluster.hang(node, Hang::Pool(Work::Brief));
+        join(&mut cluster, 0, &lookup).await;
+        assert!(began.elapsed() < Duration::from_secs(20), "box {node}: {:?}", began.elapsed());
     }
 }
 

@@ -3,6 +3,7 @@
 mod borrowing;
 mod cluster;
 mod exchange;
+mod hangs;
 mod lookups;
 mod one_off;
 mod open;

@@ -11,7 +11,7 @@ use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt, stream};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use xorcast_catalog::Bundle;
 use xorcast_ingest::{Filled, PUTS_AT_ONCE_MAX, Packer};
 use xorcast_job::JobSpec;
@@ -181,15 +181,17 @@ impl Node {
         let rotation = turn / segments.len().max(1) % keepers.len().max(1);
         keepers.rotate_left(rotation);
         keepers.sort_by_key(|&it| grid.segment_of(it) != segments[turn % segments.len()]);
-        let mut asked = FuturesUnordered::new();
+        let (stalled, mut asked) = (Notify::new(), FuturesUnordered::new());
         for keeper in keepers.into_iter().filter(|&it| self.link.keeps_pace(it)) {
-            asked.push(self.link.call(keeper, STORE_RESULTS, Class::Control, cbor::encode(&request)));
-            // One that straggles may still be the first to answer.
+            let call = self.link.call(keeper, STORE_RESULTS, Class::Control, cbor::encode(&request));
+            asked.push(self.link.hedging_stall(asked.len() as u32, call, || stalled.notify_one()));
+            // One that straggles or stalls may still be the first to answer.
             let reply = tokio::select! { biased;
                 Some(reply) = asked.next() => reply,
                 () = self.link.straggles(keeper) => continue,
+                () = stalled.notified() => continue,
             };
-            match reply.ok().and_then(|reply| wire::decode::<Stored>(&reply).ok()) {
+            match reply.and_then(|reply| wire::decode::<Stored>(&reply.ok()?).ok()) {
                 None | Some(Err(JobError::Unavailable { .. })) => {}
                 Some(stored) => return stored,
             }

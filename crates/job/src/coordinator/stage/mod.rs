@@ -8,6 +8,7 @@ mod tests;
 mod waves;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -121,6 +122,7 @@ pub async fn run(
         watches: Watches::default(),
         calls: Default::default(),
         stores: Default::default(),
+        stalls: Arc::default(),
     };
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -166,18 +168,22 @@ struct Driver<'a, 'j> {
     watches: Watches,
     calls: FuturesUnordered<BoxFuture<'static, Event>>,
     stores: FuturesUnordered<BoxFuture<'static, Event>>,
+    /// Of delegates, so far.
+    stalls: Arc<AtomicU32>,
 }
 
 impl Driver<'_, '_> {
     fn carry_out(&mut self, action: Action) {
         match action {
             Action::BeginWave(delegate, order) => {
-                let wave = order.id.number;
-                self.calls.push(self.ask(delegate, BeginWave(order)).map(move |it| Event::WaveBegan(wave, it)).boxed());
+                let (wave, link, stalls) = (order.id.number, self.worker.env.link.clone(), self.stalls.clone());
+                let beginning = async move { ask_delegate(&link, delegate, &BeginWave(order), &stalls).await };
+                self.calls.push(beginning.map(move |it| Event::WaveBegan(wave, it)).boxed());
             }
             Action::EndWave(delegates, end) => {
-                let link = self.worker.env.link.clone();
-                let ending = async move { Event::WaveEnded(end.wave.number, end_wave(&link, delegates, &end).await) };
+                let (link, stalls) = (self.worker.env.link.clone(), self.stalls.clone());
+                let ending =
+                    async move { Event::WaveEnded(end.wave.number, end_wave(&link, delegates, &end, &stalls).await) };
                 self.calls.push(ending.boxed());
             }
             Action::Probe(task) => {
@@ -186,7 +192,10 @@ impl Driver<'_, '_> {
                 let exists = move |answer: Outcome<bool>| answer.unwrap_or_else(|_| link.may_have_stalled(task.node));
                 self.calls.push(probe.map(move |it| Event::Probed { task, exists: exists(it) }).boxed());
             }
-            Action::Cancel(task) => self.worker.spawn(self.ask(task.node, Cancel(self.settings.wave_id(task.wave)))),
+            Action::Cancel(task) => {
+                let cancel = self.ask(task.node, Cancel(self.settings.wave_id(task.wave)));
+                self.worker.spawn(self.worker.env.link.unless_hung(cancel));
+            }
             Action::Store { part, node, ranges } => {
                 let store = self.ask(node, Store { stage: self.settings.stage, ranges });
                 self.stores.push(store.map(move |outcome| Event::Stored { part, outcome }).boxed());
@@ -245,14 +254,28 @@ impl Peers for Link {
     }
 }
 
+async fn ask_delegate<R: Request + Sync>(
+    link: &Link,
+    node: NodeId,
+    request: &R,
+    stalls: &AtomicU32,
+) -> Outcome<R::Reply> {
+    let reply = link.unless_stalled(stalls.load(Relaxed), call(link, node, Class::Control, request)).await;
+    reply.unwrap_or_else(|| {
+        stalls.fetch_add(1, Relaxed);
+        link.note_late(node, Lateness::Severe);
+        Err(Failure::stalled())
+    })
+}
+
 /// Asks each of the members in turn, until one has ended the wave.
-async fn end_wave(link: &Link, delegates: Vec<NodeId>, end: &EndWave) -> Drained {
+async fn end_wave(link: &Link, delegates: Vec<NodeId>, end: &EndWave, stalls: &AtomicU32) -> Drained {
     for delegate in delegates {
         while link.may_have_stalled(delegate) {
             tokio::time::sleep(TICK).await;
         }
         if link.is_up(delegate)
-            && let Ok(drained) = call(link, delegate, Class::Control, end).await
+            && let Ok(drained) = ask_delegate(link, delegate, end, stalls).await
         {
             return drained;
         }

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use xorcast_model::engine::TokenRange;
@@ -28,6 +29,8 @@ const PINGED_BYTES_MAX: u64 = 3 << 20;
 /// Nor if it fills a segment for longer, as a backlog does. The queue then makes sound boxes seem late.
 const PINGED_AIRTIME_MAX: Duration = Duration::from_secs(5);
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+/// Most segments whose delegate is lost still know their layers, and most passes end sooner.
+const REMINDER_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What the segments are to do with the input.
 pub struct Call {
@@ -131,7 +134,8 @@ impl Run<'_> {
             let is_open = |crew: &u16| answers.get(crew).is_none_or(|it| !is_finished(&it.1, self.is_round));
             let open =
                 Vec::from_iter((0..).zip(crews).filter(|it| is_open(&it.0)).map(|(crew, it)| (crew, it.segment)));
-            if open.is_empty() || is_repeat && sources.have_gone_dark(&self.env.link) {
+            let has_hung = input.keys().any(|it| self.job.shunned.contains(it));
+            if open.is_empty() || is_repeat && (has_hung || sources.have_gone_dark(&self.env.link)) {
                 break;
             }
             if !self.begin_with_suspects(led, (sources, &input), &call).await? {
@@ -292,11 +296,13 @@ impl Run<'_> {
             };
             Listing { base, added: wire::encode_compressed(added) }
         };
-        let delegates =
-            Vec::from_iter(works.iter().map(|it| delegation(link, &Vec::from_iter(grid.nodes_on(it.segment)))));
+        let delegates_of = |work: &Work| delegation(link, &Vec::from_iter(grid.nodes_on(work.segment)));
+        let delegates = works.iter().map(delegates_of).collect();
+        // For each work, the run of a box that has cut the segment's layers.
+        let cutters = Mutex::new(BTreeMap::new());
         let done = watch::Sender::new(Vec::from_iter(works.iter().map(|_| None)));
-        let give = async |Attempt { work, node }| {
-            let Work { segment, crew, has_listing } = works[work];
+        let give = async |Attempt { work, node }, crew| {
+            let Work { segment, has_listing, .. } = works[work];
             let is_first = is_new && !led.told.lock().contains_key(&segment);
             for is_whole in [is_repeat, true] {
                 let (listing, input, briefing) =
@@ -306,6 +312,7 @@ impl Run<'_> {
                     if let Some(entries) = sources.0.get(&segment).filter(|_| has_listing && !call.is_as_told) {
                         led.told.lock().insert(segment, names_of(entries));
                     }
+                    cutters.lock().extend(has_listing.then(|| (work, (node, link.incarnation(node)))));
                     call.reports.note(crew, node, &answer.crew);
                     done.send_modify(|done| _ = done[work].get_or_insert((node, answer)));
                     return Ok(());
@@ -315,9 +322,20 @@ impl Run<'_> {
         };
         // For each work, the attempts that have not failed.
         let hopes = Vec::from_iter(works.iter().map(|_| AtomicUsize::new(0)));
+        let hung = Mutex::new(Vec::new());
         let ask = async |attempt: Attempt| {
             hopes[attempt.work].fetch_add(1, Relaxed);
-            give(attempt).await.inspect_err(|_| _ = hopes[attempt.work].fetch_sub(1, Relaxed))
+            let Work { segment, crew, .. } = works[attempt.work];
+            // Nobody can stand in for a segment's only box, but other segments keep shards of its input.
+            let is_alone = !task.is_round && grid.nodes_on(segment).filter(|&it| link.is_up(it)).count() == 1;
+            let given = match is_alone {
+                true => link.unless_stalled(1, give(attempt, crew)).await,
+                false => Some(give(attempt, crew).await),
+            };
+            hung.lock().extend(given.is_none().then_some(segment));
+            given
+                .unwrap_or_else(|| Err(Failure::stalled()))
+                .inspect_err(|_| _ = hopes[attempt.work].fetch_sub(1, Relaxed))
         };
         // All other segments would wait for the layers of one that has not got its order.
         let called_off = async {
@@ -326,13 +344,35 @@ impl Run<'_> {
                 sleep(LOOK_INTERVAL).await;
             }
         };
+        // Or for those of one that has forgotten its order.
+        let forgotten = async {
+            loop {
+                sleep(REMINDER_INTERVAL.mul_f64(link.slowness())).await;
+                let is_lost = |&(node, run): &(NodeId, _)| !link.is_up(node) || link.incarnation(node) != run;
+                let has_box_up = |work: usize| grid.nodes_on(works[work].segment).any(|it| link.is_up(it));
+                let lost = Vec::from_iter(
+                    cutters.lock().iter().filter(|it| is_lost(it.1) && has_box_up(*it.0)).map(|it| *it.0),
+                );
+                let race = Race::in_turn(link, lost.iter().map(|&it| delegates_of(&works[it])).collect(), false);
+                let reminded =
+                    race.run(|Attempt { work, node }, _| give(Attempt { work: lost[work], node }, None)).await;
+                if !reminded
+                    .is_ok_and(|it| lost.iter().zip(it.done).all(|(&work, done)| done.is_some() || !has_box_up(work)))
+                {
+                    break;
+                }
+            }
+        };
         let mut answered = done.subscribe();
         let half = answered.wait_for(|done| 2 * done.iter().flatten().count() >= works.len()).map(drop);
         let finish = tokio::select! { biased;
-            finish = Race::in_turn(link, delegates, task.is_urgent).run(|attempt, _| ask(attempt)) => Some(finish?),
-            () = until_segments_lag(link, half), if task.outlasts_its_order() => None,
-            () = called_off, if !task.outlasts_its_order() => return Ok(None),
+            finish = Race::in_turn(link, delegates, task.is_urgent).run(|attempt, _| ask(attempt)) => Some(Some(finish?)),
+            () = until_segments_lag(link, half), if task.outlasts_its_order() => Some(None),
+            () = called_off, if !task.outlasts_its_order() => None,
+            () = forgotten, if !task.outlasts_its_order() => None,
         };
+        self.job.shunned.extend(hung.into_inner());
+        let Some(finish) = finish else { return Ok(None) };
         let some_lag = finish.is_none();
         self.timeline.note_mishaps(&grid, finish.map(|it| it.mishaps).unwrap_or_default(), "delegates_moved");
         Ok(Some(Passed { done: done.send_replace(Vec::new()), some_lag }))

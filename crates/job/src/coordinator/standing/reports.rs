@@ -9,6 +9,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 use xorcast_model::NodeId;
 
+use crate::lag::rest_lag_from;
 use crate::protocol::*;
 
 #[derive(Clone)]
@@ -52,5 +53,5 @@ pub fn lagging_from(all: &Reported, crews: usize, grace: Duration) -> Option<Ins
     let times = Vec::from_iter(all.values().map(|it| it.at).sorted());
     let most = *times.get((crews * 3).div_ceil(4).checked_sub(1)?)?;
     // What all have waited for, such as a late segment's rows, says nothing of any.
-    Some(most + (most - times[0]) / 4 + grace)
+    Some(rest_lag_from(times[0], most, grace))
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use xorcast_model::engine::{Lender, Plan, Query, StageInfo, Token, TokenRange};
 use xorcast_model::{Digest, Grid, NodeId, OutputPart, SegmentId};
@@ -32,8 +32,6 @@ use crate::worker::Shared;
 const PART_BYTES_MIN: u64 = 64 << 10;
 /// Each writer asks every cell, and each part's keepers go into the log.
 const WRITERS_MAX: usize = 32;
-/// For a writer that has no peers to be judged by, beyond ten times its part's airtime. It doubles for each further one.
-const WAIT_MIN: Duration = Duration::from_secs(20);
 const HOLDERS_NAMED: usize = 3;
 /// One faulty box makes a crew about this late, and the rest of its segment is as good as any.
 const LAG_GRACE: Duration = Duration::from_millis(250);
@@ -57,8 +55,6 @@ pub struct Writers {
     /// A smaller output has no writers.
     bytes_min: u64,
     stage: Option<Arc<Outlined>>,
-    /// Of all results, as far as is known.
-    bytes: u64,
     /// Who has each part.
     boxes: Vec<NodeId>,
     /// Those that have been sent the stage.
@@ -110,7 +106,6 @@ impl Writers {
             reports,
             bytes_min: run.central_bytes_max(),
             stage: None,
-            bytes: 0,
             boxes: Vec::new(),
             introduced: Mutex::default(),
             named: BTreeMap::new(),
@@ -157,7 +152,6 @@ impl Writers {
                 return Ok(None);
             }
         }
-        self.bytes = bundles.iter().map(|it| it.1.bytes).sum();
         let (bundles, header) = (self.name(bundles), self.plan.output_header());
         let partners = partners(&self.env.link.grid(), &self.boxes, &self.prompt());
         let store = |part| {
@@ -223,7 +217,7 @@ impl Writers {
             shunned: &self.shunned,
         };
         let outlined = outline(&self.env, work, &Manifest::new(), None, Dealing::Whole);
-        (self.stage, self.boxes, self.bytes) = (Some(self.worker.registry.publish(Arc::new(outlined))), boxes, bytes);
+        (self.stage, self.boxes) = (Some(self.worker.registry.publish(Arc::new(outlined))), boxes);
         tracing::debug!(parts, reported = self.reports.so_far().len(), "writers are appointed");
         true
     }
@@ -269,22 +263,17 @@ impl Writers {
         let neighbours = Vec::from_iter(spares.chain(seconds).chain(self.boxes.iter().copied()).unique());
         let assignments =
             self.boxes.iter().map(|&owner| Assignment { owner, neighbours: neighbours.clone(), bytes: 0 }).collect();
-        let tolerance = Tolerance { grace: TOLERANCE.grace.mul_f64(link.slowness()), ..TOLERANCE };
+        let tolerance = Some(Tolerance { grace: TOLERANCE.grace.mul_f64(link.slowness()), ..TOLERANCE });
         let race = Race { link, assignments, has_stand_ins: true, tolerance, pings: true, is_input_alike: false };
         let first_token = |part: usize| ((part as u64) << Token::BITS) / parts as u64;
-        let airtime = link.airtime(link.grid().segment_of(link.id()), self.bytes / parts as u64);
-        let mut waits = vec![WAIT_MIN.mul_f64(link.slowness()) + 10 * airtime; parts];
         let ask = |Attempt { work, node }, _: &_| {
-            let wait = waits[work];
-            waits[work] = 2 * wait;
             let range = TokenRange { first: first_token(work) as Token, last: (first_token(work + 1) - 1) as Token };
             let request =
                 WritePart { introduction: self.introduce(node), range, bundles: bundles.to_vec(), store: store(work) };
             let vault = &self.env.vault;
             async move {
                 let asked_at = Instant::now();
-                let written = timeout(wait, call(link, node, Class::Control, &request)).await;
-                let Written { parts, before_puts } = written.map_err(|_| Failure::of_box("the writer is stuck"))??;
+                let Written { parts, before_puts } = call(link, node, Class::Control, &request).await?;
                 let began = asked_at + before_puts.min(asked_at.elapsed());
                 parts.iter().for_each(|part| vault.note_output_put(part.object.id, began));
                 Ok(parts)

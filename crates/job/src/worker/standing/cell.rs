@@ -55,9 +55,12 @@ pub async fn serve(worker: Arc<Shared>, coordinator: NodeId, order: Order) -> Ou
                     () = later.until_one_overrides() => Ok(Answer::Done(Box::default())),
                 }
             };
-            planner.detach(round).await
+            planner.detach(planner.motions.orders.carry(round)).await
         }
-        false => planner.stop.run_until_cancelled(carry_out(worker, standing, order, informants, &later)).await,
+        false => {
+            let job = planner.motions.orders.carry(carry_out(worker, standing, order, informants, &later));
+            planner.stop.run_until_cancelled(job).await
+        }
     };
     answer.unwrap_or_else(|| Err(Failure::of_box("the stage's charter has been given up")))
 }
@@ -111,7 +114,7 @@ async fn carry_out(
     let others = if terms.is_ahead && announce.layering.is_none() { Vec::new() } else { others };
     let mut replies = multicall(link, &others, class, &announce);
     if briefing.is_first || briefing.borrower.is_some() || !unshuffled.is_empty() {
-        replies = until_most_have(replies, others.len()).await;
+        replies = until_most_have(link, replies, others.len()).await;
     }
     worker.see_out(replies);
 

@@ -22,7 +22,7 @@ use super::exchange;
 use super::state::Standing;
 use crate::attempts::{Attempt, Race, delegation};
 use crate::contents::Contents;
-use crate::lag::until_rest_lag;
+use crate::lag::rest_lag_from;
 use crate::protocol::*;
 use crate::worker::Shared;
 
@@ -169,7 +169,7 @@ pub async fn run(worker: Arc<Shared>, standing: Arc<Standing>) -> Option<()> {
     if !lateness.is_zero() && is_open() && delegation(link, &worker.neighbours().ok()?).owner == link.id() {
         standing.planner.spawn(timeout(WAIT_MAX, import_meanwhile(worker.clone(), standing.clone())));
     }
-    tokio::select! { biased; () = until_heard(0) => {}, () = until_rest_lag(closes_at, async {}, grace + lateness) => {} }
+    drop(timeout_at(rest_lag_from(closes_at, Instant::now(), grace + lateness), until_heard(0)).await);
     let delegates = delegation(link, &worker.neighbours().ok()?);
     (is_open() && delegates.neighbours.iter().take(CALLERS).any(|&it| it == link.id())).then_some(())?;
     let order = &order(&worker, &standing)?;

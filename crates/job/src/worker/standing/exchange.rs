@@ -15,6 +15,7 @@ use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
+use xorcast_model::motion::{self, Motion};
 use xorcast_model::{JobError, NodeId, SegmentId};
 use xorcast_net::{Class, Link};
 
@@ -62,7 +63,7 @@ async fn announced(
     };
     let mut known = standing.layerings.subscribe();
     let is_settled = |it: &Layerings| is_round && it.finality != Finality::Open || find(it).is_some();
-    _ = timeout(patience, known.wait_for(is_settled).map(drop)).await;
+    _ = motion::bounded(timeout(patience, async { drop(known.wait_for(is_settled).await) })).await;
     find(&*timeout(HOLD, known.wait_for(|it| find(it).is_some())).await.ok()?.ok()?)
 }
 
@@ -70,7 +71,9 @@ pub async fn answer(worker: Arc<Shared>, request: Ask) -> Outcome<Option<Deliver
     let Ask { charter, wanted, known, crew, is_round } = request;
     let patience = CUT_HOLD.mul_f64(worker.env.link.slowness());
     let charter_wait = HOLD + patience * u32::from(is_round);
-    let Ok(standing) = worker.standings.get_within(charter, charter_wait).await else { return Ok(None) };
+    let Ok(standing) = worker.standings.get_within(charter, charter_wait).await else {
+        return Ok(None);
+    };
     let segment = worker.segment()?;
     let Some((whole, layering)) = announced(&standing, segment, wanted, (patience, is_round)).await else {
         return Ok(None);
@@ -199,8 +202,9 @@ pub async fn take_in(
     let lacking = |known: &Layerings| wanted.iter().filter(|&&it| is_lacking(known, it)).count();
     let (mut known, half) = (standing.layerings.subscribe(), lacking(&standing.layerings.borrow()).div_ceil(2));
     let (importer, kept, all) = (worker.clone(), standing.clone(), wanted.clone());
+    let importing = Motion::default().carry(async move { import(&importer, &kept, &task, crew, all).await });
     let brought = tokio::select! { biased;
-        brought = standing.planner.detach(async move { import(&importer, &kept, &task, crew, all).await }) => brought,
+        brought = standing.planner.detach(importing) => brought,
         () = until_segments_lag(&worker.env.link, known.wait_for(|it| lacking(it) <= half).map(drop)) => None,
     };
     let (brought, known) = (brought.transpose()?.unwrap_or_default(), standing.layerings.borrow());
@@ -240,8 +244,7 @@ pub async fn import(
         parts.keys().map(|&owner| Assignment { owner, neighbours: neighbours.clone(), bytes: 0 }).collect();
     let parts = Vec::from_iter(parts.into_values());
     // A segment that is late with its order or its last files makes no importer late.
-    let tolerance =
-        if is_round || parts.iter().flatten().any(|it| it.1.is_none()) { Tolerance::ENDLESS } else { TOLERANCE };
+    let tolerance = (!is_round && parts.iter().flatten().all(|it| it.1.is_some())).then_some(TOLERANCE);
     let pings = is_urgent && !standing.hearing.borrow().is_late();
     let race = Race { link, assignments, has_stand_ins: true, tolerance, pings, is_input_alike: true };
     let ask = |Attempt { work, node }, _: &_| {
@@ -254,8 +257,12 @@ pub async fn import(
 }
 
 pub async fn bring(worker: Arc<Shared>, delegate: NodeId, request: Bring) -> Outcome<Brought> {
-    let Bring { charter, crew, mut wanted, airtime, is_urgent, is_round } = request;
-    let (standing, link) = (worker.standing(charter, delegate).await?, &worker.env.link);
+    let standing = worker.standing(request.charter, delegate).await?;
+    standing.planner.motions.imports.carry(fetch_and_deliver(&worker, &standing, request)).await
+}
+
+async fn fetch_and_deliver(worker: &Shared, standing: &Standing, request: Bring) -> Outcome<Brought> {
+    let (Bring { charter, crew, mut wanted, airtime, is_urgent, is_round }, link) = (request, &worker.env.link);
     // Rounds would queue up behind a segment that lags.
     wanted.retain(|it| !is_round || !standing.asking.is_taken(&(crew, it.0)));
     let (left, due_at) =
@@ -317,7 +324,7 @@ pub async fn bring(worker: Arc<Shared>, delegate: NodeId, request: Bring) -> Out
             let receivers = worker.neighbours()?;
             let replies =
                 multicall(link, &receivers, Class::Plain, &Deliveries { charter, crew: Some(crew), deliveries });
-            worker.see_out(until_most_have(replies, receivers.len()).await);
+            worker.see_out(until_most_have(link, replies, receivers.len()).await);
         }
     }
     Ok(brought)

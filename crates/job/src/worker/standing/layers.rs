@@ -222,9 +222,8 @@ pub fn overhear(worker: &Shared, broadcast: &Broadcast<'_>) {
             let mapper = standing.planner.clone();
             let bytes_max = decoded_bytes_max(&mapper.env, standing.hearing.borrow().has_closed());
             standing.planner.spawn(async move {
-                Outcome::Ok(
-                    heard.map(&mapper.env.cpu, mapper.engine().await?.clone(), input, has_slots, bytes_max).await?,
-                )
+                let engine = mapper.engine().await?.clone();
+                Outcome::Ok(mapper.preparing(heard.map(&mapper.env.cpu, engine, input, has_slots, bytes_max)).await?)
             });
         }
     }
@@ -308,6 +307,7 @@ impl Shared {
         let bytes_max = decoded_bytes_max(&planner.env, standing.hearing.borrow().has_closed());
         let maps =
             heard.iter().map(|(input, it)| it.map(&planner.env.cpu, engine.clone(), *input, has_slots, bytes_max));
-        Some(MapOutput::of_standing(engine.clone(), has_slots, try_join_all(Vec::from_iter(maps)).await.ok()?))
+        let maps = planner.preparing(try_join_all(Vec::from_iter(maps))).await.ok()?;
+        Some(MapOutput::of_standing(engine.clone(), has_slots, maps))
     }
 }

@@ -69,7 +69,7 @@ pub async fn reduce(
         link,
         assignments: owners(worker, standing, task, crew)?.into_iter().zip(shares).map(assignment).collect(),
         has_stand_ins: true,
-        tolerance: if task.is_urgent { JOB_TOLERANCE } else { ROUND_TOLERANCE },
+        tolerance: Some(if task.is_urgent { JOB_TOLERANCE } else { ROUND_TOLERANCE }),
         pings: task.is_urgent && !standing.hearing.borrow().is_late(),
         is_input_alike: true,
     };

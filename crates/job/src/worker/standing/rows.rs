@@ -252,9 +252,9 @@ pub async fn take_from_wave(
     let name = inputs.iter().map(|it| it.contents()).sum();
     standing.learn(|known| known.note_wave(name));
     let task = order.tasks.iter().find(|task| task.member == member)?;
-    let crew = standing.charter.crews.iter().position(|crew| crew.segment == segment)?;
-    let number = standing.charter.crews[crew].shares.iter().position(|share| share.ranges == task.ranges)?;
-    let share = ShareId { crew: crew as u16, number: number as u16 };
+    let crew = standing.crew_of(segment)?;
+    let number = standing.crew(crew).ok()?.shares.iter().position(|share| share.ranges == task.ranges)?;
+    let share = ShareId { crew, number: number as u16 };
     let decode = async |lacking, traffic: &mut TaskTraffic| {
         let received = received.await.map_err(|_| Failure::of_box("the wave was abandoned"))?;
         task::take_decoded(stage, order, task, received, lacking, traffic).await

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell, watch};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use xorcast_model::engine::{Slots, TokenRange};
+use xorcast_model::motion::{self, Motion};
 use xorcast_model::{Digest, MemoryBudget, NodeId, Reservation, SegmentId, wire};
 use xorcast_net::Class;
 
@@ -39,6 +40,7 @@ pub struct Standings {
     by_charter: Mutex<BTreeMap<CharterId, Arc<Standing>>>,
     /// Many requests may find a charter unknown at once. One asks for it.
     recalling: Turns<CharterId>,
+    recalls: Motion,
     adopted: Notify,
 }
 
@@ -179,7 +181,7 @@ impl Standings {
         let deadline = Instant::now() + time;
         loop {
             let (adopted, standing) = (self.adopted.notified(), self.get(id));
-            if standing.is_ok() || timeout_at(deadline, adopted).await.is_err() {
+            if standing.is_ok() || motion::bounded(timeout_at(deadline, adopted)).await.is_err() {
                 return standing;
             }
         }
@@ -348,11 +350,14 @@ impl Shared {
         if let Ok(known) = self.standings.get(id) {
             return Ok(known);
         }
-        let _turn = self.standings.recalling.take(id).await;
-        match self.standings.get(id) {
-            Ok(known) => Ok(known),
-            Err(_) => self.recall_from(id, sources).await,
-        }
+        let recall = async {
+            let _turn = self.standings.recalling.take(id).await;
+            match self.standings.get(id) {
+                Ok(known) => Ok(known),
+                Err(_) => self.recall_from(id, sources).await,
+            }
+        };
+        self.standings.recalls.carry(recall).await
     }
 
     /// Learns what the first of these boxes to answer knows.

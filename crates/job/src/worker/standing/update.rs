@@ -33,7 +33,9 @@ pub async fn serve(worker: Arc<Shared>, delegate: NodeId, request: Update) -> Ou
     let Update { task, share, input, before, stale, put_off, .. } = &request;
     let standing = worker.standing(task.charter, delegate).await?;
     let question = Digest::of(&wire::encode(&(task.question(), share, input, before, stale, put_off)));
-    let updated = standing.updates.to(question).get_or_try_init(|| update(&worker, &standing, &request)).await?.clone();
+    let answer = standing.updates.to(question);
+    let updating = answer.get_or_try_init(|| update(&worker, &standing, &request));
+    let updated = standing.planner.motions.updates.carry(updating).await?.clone();
     standing.updates.charge(question, updated.output.bytes(), worker.env.resources.scratch.budget());
     Ok(updated)
 }

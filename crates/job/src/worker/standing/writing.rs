@@ -34,7 +34,7 @@ pub async fn write_part(worker: Arc<Shared>, request: WritePart) -> Outcome<Writ
     let (WritePart { introduction, range, bundles, store }, asked_at) = (request, Instant::now());
     let (stage, count) = (introduced(&worker, introduction).await?, bundles.len());
     // The coordinator drops this request for the next, which needs the same rows.
-    let streams = stage.detach(take_in(stage.clone(), range, bundles)).await;
+    let streams = stage.detach(stage.motions.imports.carry(take_in(stage.clone(), range, bundles))).await;
     let (env, pulled) = (&stage.env, asked_at.elapsed());
     let Some(Storing { header, partner }) = store else { return Ok(Written::default()) };
     let streams = streams.ok_or_else(|| Failure::of_box("the stage has stopped"))??;
@@ -108,7 +108,7 @@ async fn mapped(
         stage.env.cpu.heavy(map).await
     };
     let once = stage.mapped_bundles.lock().entry(id).or_default().clone();
-    once.get_or_try_init(map).await.cloned()
+    stage.motions.bundles.carry(once.get_or_try_init(map)).await.cloned()
 }
 
 pub async fn pull(worker: Arc<Shared>, PullBundle { stage, bundle, range }: PullBundle) -> Outcome<Bytes> {

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 use xorcast_coding::{Decoder, Gap, Mask, Schedule, SideInformation, encode};
+use xorcast_model::motion::{self, Motion};
 use xorcast_model::{Digest, NodeId, Shuffle, wire};
 use xorcast_net::{Class, SPRAY_BYTES_MAX};
 use xxhash_rust::xxh3::xxh3_64;
@@ -52,6 +53,7 @@ struct Wave {
     state: watch::Sender<State>,
     packets: mpsc::Sender<Packet>,
     task: AbortHandle,
+    motion: Motion,
 }
 
 /// What a wave's packets brought for this box's task.
@@ -92,7 +94,7 @@ impl Waves {
         let Some(wave) = self.get(id) else { return false };
         // Calls are not ordered, so `Go` may still be on its way.
         if timeout(GO_WAIT_MAX, wave.until(State::is_decided)).await.is_ok() {
-            wave.until(State::sends_no_more).await;
+            wave.until_sent().await;
         }
         wave.step().is_some()
     }
@@ -108,7 +110,7 @@ impl Waves {
     pub async fn close_all(&self, stages: &[Digest]) {
         let see_out = |wave: Arc<Wave>| async move {
             if wave.step().is_some() {
-                wave.until(State::sends_no_more).await;
+                wave.until_sent().await;
                 drop(timeout(CLOSE_WAIT_MAX, wave.until(State::is_over)).await);
             }
             wave.close();
@@ -169,6 +171,10 @@ impl Wave {
         drop(self.state.subscribe().wait_for(has_come).await);
     }
 
+    async fn until_sent(&self) {
+        self.motion.carry(self.until(State::sends_no_more)).await;
+    }
+
     async fn agreed_lengths(&self) -> Result<Arc<Lengths>, LeftOut> {
         self.until(State::is_decided).await;
         match &*self.state.borrow() {
@@ -198,11 +204,14 @@ pub async fn open(worker: Arc<Shared>, delegate: NodeId, order: WaveOrder) -> Ou
     stage.input(order.cell, None).await?.check_fit()?;
 
     let ((packets, queue), (task, abortion)) = (mpsc::channel(PACKETS_QUEUED_MAX), AbortHandle::new_pair());
-    let wave = Arc::new(Wave { order, state: watch::Sender::new(State::Building), packets, task });
+    let motion = stage.working.motion.clone();
+    let wave =
+        Arc::new(Wave { order, state: watch::Sender::new(State::Building), packets, task, motion: motion.clone() });
     worker.waves.insert(wave.clone())?;
     let listing = Listing(worker.clone(), wave.clone());
     let (mut answer, answered) = oneshot::channel();
-    spawn_until(stage.stop.clone(), async move {
+    let stop = stage.stop.clone();
+    let taking_part = async move {
         let _listing = listing;
         let (hand_over, received) = oneshot::channel();
         let exchanging = async {
@@ -225,7 +234,7 @@ pub async fn open(worker: Arc<Shared>, delegate: NodeId, order: WaveOrder) -> Ou
                 standing::rows::take_from_wave(&worker, &stage, &wave.order, member, received).await;
                 return;
             }
-            let working = stage.working.clone().read_owned().await;
+            let working = stage.working.read().await;
             let is_wide = imports::pay_for_wave(&stage, &wave.order);
             if is_wide {
                 // The delegate closes the wave only after its imports.
@@ -237,7 +246,8 @@ pub async fn open(worker: Arc<Shared>, delegate: NodeId, order: WaveOrder) -> Ou
             task::run(&worker, &stage, &wave.order, member, is_wide.then_some(delegate), received, working).await;
         };
         try_join(exchanging, Abortable::new(task, abortion).map(Ok)).await
-    });
+    };
+    spawn_until(stop, motion.carry(taking_part));
     answered.await.map_err(|_| Failure::of_box("the stage is over"))?
 }
 
@@ -314,7 +324,7 @@ impl Exchange {
         let class = if wave.order.shuffle == Shuffle::Coded { Class::Coded } else { Class::Plain };
         let send = async {
             if self.schedule.total_bytes() > 0 {
-                let _turn = worker.sending.lock().await;
+                let _turn = motion::bounded(worker.sending.lock()).await;
                 wave.handle(Input::OnAir);
                 stage.env.link.spray(PACKETS, class, wave.order.id.number, &outline.cell.members, self.packets).await;
             }
