@@ -59,7 +59,10 @@ pub(crate) fn first_pass(
     match lane {
         Lane::Live => plausible,
         Lane::History => {
-            Window::containing(now_unix_s - WINDOWS_PER_PASS as i64 * i64::from(window_s), window_s)..=*plausible.end()
+            // A file that comes again has only the windows that it had.
+            let newest_unix_s = now_unix_s.min(plausible.end().start_unix_s);
+            Window::containing(newest_unix_s - WINDOWS_PER_PASS as i64 * i64::from(window_s), window_s)
+                ..=*plausible.end()
         }
     }
 }
@@ -69,4 +72,16 @@ pub(crate) fn next_pass(unlisted: &BTreeMap<Window, u64>) -> RangeInclusive<Wind
     let mut newest = unlisted.keys().rev().take(WINDOWS_PER_PASS).copied();
     let last = newest.next().expect("some are left");
     newest.last().unwrap_or(last)..=last
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_pass_over_a_file_that_comes_again_takes_its_newest_windows_however_old() {
+        let window = |number: i64| Window { start_unix_s: number * 900 };
+        let wanted = first_pass(Lane::History, window(0)..=window(2_000), window(10_000).start_unix_s, 900);
+        assert_eq!(wanted, window(2_000 - WINDOWS_PER_PASS as i64)..=window(2_000));
+    }
 }
