@@ -80,9 +80,14 @@ impl Pace {
         }
     }
 
+    /// On the thinnest segment.
+    pub fn airtime(&self, bytes: usize) -> Duration {
+        self.megabyte_airtime.mul_f64(bytes as f64 / 1e6)
+    }
+
     /// How long to allow for this many bytes on the thinnest segment, with loss and other traffic.
     pub fn transfer_time(&self, bytes: usize) -> Duration {
-        self.megabyte_airtime.mul_f64(bytes as f64 / 1e6) * TRANSFER_SLACK
+        self.airtime(bytes) * TRANSFER_SLACK
     }
 
     /// A wait that suits a fast link, stretched for this one.

@@ -2,8 +2,10 @@
 //! wait. The rest waits here, where giving up costs the log nothing.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep_until};
 
 use crate::pace::Pace;
 use crate::raft::{Kind, Proposal};
@@ -17,8 +19,16 @@ const SHORT_BATCHES: usize = 16;
 const COPIES: usize = 8;
 /// What an entry takes besides its command.
 const FRAME_BYTES: usize = 32;
+/// The copies of single short commands take a third of the leader's segment. A crowd of them would take all of it, ahead of
+/// heartbeats and of the segment's own rows.
+const SINGLES_SHARE_DIVISOR: u32 = 3;
+/// So much of that share goes at once, in one round of the log.
+const SINGLES_BURST: Duration = Duration::from_millis(300);
 
 pub struct Room {
+    pace: Pace,
+    /// Until when single commands have used their share.
+    singles_until: Mutex<Instant>,
     short: Part,
     long: Part,
 }
@@ -35,15 +45,30 @@ pub fn are_short(proposals: &[Proposal]) -> bool {
 impl Room {
     pub fn new(pace: Pace) -> Self {
         let part = |bytes| Part { free: Arc::new(Semaphore::new(bytes)), bytes };
-        Self { short: part(SHORT_BATCHES * pace.batch_bytes), long: part(LONG_BATCHES * pace.batch_bytes) }
+        let (short, long) = (part(SHORT_BATCHES * pace.batch_bytes), part(LONG_BATCHES * pace.batch_bytes));
+        Self { pace, singles_until: Mutex::new(Instant::now()), short, long }
     }
 
     /// Keep it until they are committed.
     pub async fn take(&self, proposals: &[Proposal], voters: usize) -> OwnedSemaphorePermit {
+        if let [single] = proposals
+            && single.kind != Kind::Gathered
+            && are_short(proposals)
+        {
+            self.until_air_for((single.command.len() + FRAME_BYTES) * (voters - 1)).await;
+        }
         // Its gatherer has sent a batch to the voters.
         let times = |it: &Proposal| if it.kind == Kind::Gathered { 1 } else { (voters - 1).div_ceil(COPIES).max(1) };
         let bytes: usize = proposals.iter().map(|it| (it.command.len() + FRAME_BYTES) * times(it)).sum();
         let part = if are_short(proposals) { &self.short } else { &self.long };
         part.free.clone().acquire_many_owned(bytes.min(part.bytes) as u32).await.expect("it is never closed")
+    }
+
+    async fn until_air_for(&self, bytes: usize) {
+        let mut used_until = self.singles_until.lock().await;
+        if *used_until > Instant::now() + SINGLES_BURST {
+            sleep_until(*used_until).await;
+        }
+        *used_until = Instant::now().max(*used_until) + self.pace.airtime(bytes) * SINGLES_SHARE_DIVISOR;
     }
 }

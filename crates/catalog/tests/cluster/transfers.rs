@@ -52,6 +52,26 @@ async fn short_proposals_that_were_given_up_do_not_pile_up_in_the_log() {
     }
 }
 
+/// Each goes to 24 voters, so together they would fill the leader's segment for as long as they keep coming.
+#[tokio::test(start_paused = true)]
+async fn a_crowd_of_proposers_leaves_the_leader_its_lead_and_half_of_its_segment() {
+    let cluster = Cluster::with_rate(25, 2, Config::new(12, 1), 20_000_000).founded().await;
+    wait(30).await;
+    let (lead, segment) = (cluster.running[&cluster.leader()].lead().await, cluster.segment_of_leader());
+    let (until, before) = (within(20), cluster.network.traffic(segment));
+    let insist = async |(name, catalog): (u32, &Catalog)| {
+        let mut made = 0;
+        while Instant::now() < until {
+            made += u32::from(catalog.propose(set(format!("{name}.{made}"), 1_200), until).await.is_ok());
+        }
+        made
+    };
+    let made: u32 = join_all((0..640).zip(cluster.running.values().cycle()).map(insist)).await.into_iter().sum();
+    let bytes = cluster.network.traffic(segment).bytes - before.bytes;
+    assert!(lead.lost().now_or_never().is_none());
+    assert!(bytes < 20 * 20_000_000 / 8 / 2 && made > 500, "{made} took {bytes} bytes");
+}
+
 /// The snapshot takes over a minute to send.
 async fn with_a_large_snapshot_on_a_thin_link() -> Cluster {
     let mut cluster = Cluster::up(1, 6, Config { compaction_entries: 2, ..Config::new(1, 1) }).await;
