@@ -8,7 +8,7 @@ use xorcast_model::cbor;
 use xorcast_net::Class;
 
 use crate::message::Request;
-use crate::{Holding, held_cautions, held_results, is_query_id};
+use crate::{Holding, Rules, held_cautions, held_results, is_query_id};
 
 const RESULTS_PER_CALL_MAX: usize = 256;
 const BATCHES_PER_CALL: usize = 8;
@@ -113,7 +113,8 @@ impl HandIn {
             let is_full =
                 committed.len() >= RESULTS_PER_CALL_MAX || bytes >= BATCHES_PER_CALL * context.pace.batch_bytes;
             if is_full || names.is_empty() {
-                restore(context, leader, std::mem::take(&mut committed), Vec::new()).await?;
+                let rules = Rules::of(context.cluster_version());
+                restore(context, leader, Request::to_restore(std::mem::take(&mut committed), rules)).await?;
                 (self.after, bytes) = (name, 0);
             }
         }
@@ -124,15 +125,14 @@ impl HandIn {
 
 async fn give_ids(context: &Context, leader: LeaderId, ids: &[String]) -> Result<(), NoAnswer> {
     let started = Vec::from_iter(ids.iter().filter(|id| !is_query_id(id)).cloned());
-    if started.is_empty() { Ok(()) } else { restore(context, leader, Vec::new(), started).await }
+    if started.is_empty() {
+        Ok(())
+    } else {
+        restore(context, leader, Request::Restore { committed: Vec::new(), started }).await
+    }
 }
 
 /// It may queue behind a call from every other box. The link gives up if the leader goes.
-async fn restore(
-    context: &Context,
-    leader: LeaderId,
-    committed: Vec<Holding>,
-    started: Vec<String>,
-) -> Result<(), NoAnswer> {
-    context.call(leader.node_id, Class::Control, &Request::Restore { committed, started }).await
+async fn restore(context: &Context, leader: LeaderId, request: Request) -> Result<(), NoAnswer> {
+    context.call(leader.node_id, Class::Control, &request).await
 }

@@ -22,7 +22,7 @@ const CHECK_INTERVAL_MIN: Duration = Duration::from_secs(30);
 const CHECK_INTERVAL_PER_RESULT: Duration = Duration::from_millis(10);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const CALLS_AT_ONCE_MAX: usize = 16;
-const RESULTS_PER_CALL_MAX: usize = 8;
+const OUTPUTS_PER_CALL_MAX: usize = 8;
 const NAME_BYTES: usize = 48;
 
 /// What a box should have, by its file's name.
@@ -52,12 +52,16 @@ async fn tell_holders(context: &Context, mut leadership: Leadership, owner: Owne
         }
     };
     _ = timeout(context.pace.stretch(CALL_TIMEOUT), ended).await;
-    let Some(holding) = leadership.study(move |state| holding_of(state, &owner)).await else { return };
-    let holders = match &holding {
-        Holding::Output(job) => holders_of(job.stored_objects()),
-        Holding::Volume(volume, _) => holders_of(&volume.objects),
+    let write = move |state: &State| {
+        let holding = holding_of(state, &owner)?;
+        let holders = match &holding {
+            Holding::Output(job) => holders_of(job.stored_objects()),
+            Holding::Volume(volume, _) => holders_of(&volume.objects),
+        };
+        Some((holders, cbor::encode_compressed(&vec![holding])))
     };
-    let request = Request::HoldResults { entry: leadership.applied(), keep: vec![holding], discard: Names::new() };
+    let Some((holders, keep)) = leadership.study(write).await else { return };
+    let request = Request::to_hold(leadership.applied(), keep, Rules::of(context.cluster_version()));
     let limit = wait_for(context, cbor::encode(&request).len());
     context.survey_by_segment::<()>(limit, &holders, &request).count().await;
 }
@@ -146,15 +150,19 @@ async fn check(
     let limit = wait_for(context, names.len() * NAME_BYTES);
     let held: Option<Names> = context.call_within(limit, node, Class::Repair, &ask).await?;
     let Some(held) = held else { return Ok(Names::new()) };
-    let send = |keep, discard| async move {
-        let request = Request::HoldResults { entry: leadership.applied(), keep, discard };
+    let send = |request: Request| async move {
         context.call_within::<()>(wait_for(context, cbor::encode(&request).len()), node, Class::Repair, &request).await
     };
-    for missing in Vec::from_iter(&names - &held).chunks(RESULTS_PER_CALL_MAX) {
-        let owners = Vec::from_iter(missing.iter().map(|name| wanted[name].clone()));
-        let holdings = leadership.study(move |state| owners.iter().filter_map(|it| holding_of(state, it)).collect());
-        send(holdings.await, Names::new()).await?;
+    let missing = names.difference(&held).map(|name| wanted[name].clone());
+    let (volumes, outputs): (Vec<_>, Vec<_>) = missing.partition(|it| matches!(it, Owner::Volume { .. }));
+    for owners in Vec::from_iter(outputs.chunks(OUTPUTS_PER_CALL_MAX).chain(volumes.chunks(1)).map(<[_]>::to_vec)) {
+        let write = move |state: &State| {
+            cbor::encode_compressed(&Vec::from_iter(owners.iter().filter_map(|it| holding_of(state, it))))
+        };
+        let keep = leadership.study(write).await;
+        send(Request::to_hold(leadership.applied(), keep, Rules::of(context.cluster_version()))).await?;
     }
     let unwanted = &held - &names;
-    send(Vec::new(), &unwanted & &earlier).await.map(|()| unwanted)
+    let discard = &unwanted & &earlier;
+    send(Request::HoldResults { entry: leadership.applied(), keep: Vec::new(), discard }).await.map(|()| unwanted)
 }

@@ -5,13 +5,13 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use xorcast_log::{LogId, Message, foreign};
-use xorcast_model::Digest;
+use xorcast_model::{Digest, cbor};
 use xorcast_net::Service;
 
 use crate::Holding;
 use crate::held_cautions::HeldCaution;
 use crate::reads::Read;
-use crate::{Position, Refusal};
+use crate::{Position, Refusal, Rule, Rules};
 
 #[derive(Encode, Decode)]
 #[cbor(flat)]
@@ -67,6 +67,34 @@ pub enum Request {
     /// `Result<(), String>`, once the voters have these manifests' files back.
     #[n(20)]
     Unseal(#[n(0)] Vec<Position>),
+    /// [`Self::HoldResults`] with `keep` compressed, since a volume's jobs each have their SQL. From version 4 on.
+    #[n(21)]
+    HoldCompressed {
+        #[cbor(n(0), with = "foreign")]
+        entry: LogId,
+        #[n(1)]
+        keep: foreign::Coded<Bytes>,
+    },
+    /// Likewise for the `committed` of [`Self::Restore`].
+    #[n(22)]
+    RestoreCompressed(#[n(0)] foreign::Coded<Bytes>),
+}
+
+impl Request {
+    pub fn to_hold(entry: LogId, compressed: Bytes, rules: Rules) -> Self {
+        if rules.has(Rule::CompressedHoldings) {
+            return Self::HoldCompressed { entry, keep: foreign::Coded(compressed) };
+        }
+        let keep = cbor::decode_compressed(&compressed).expect("this box has compressed them");
+        Self::HoldResults { entry, keep, discard: BTreeSet::new() }
+    }
+
+    pub fn to_restore(committed: Vec<Holding>, rules: Rules) -> Self {
+        match rules.has(Rule::CompressedHoldings) {
+            true => Self::RestoreCompressed(foreign::Coded(cbor::encode_compressed(&committed))),
+            false => Self::Restore { committed, started: Vec::new() },
+        }
+    }
 }
 
 /// A read's answer, compressed. It may need manifests that are too many, or out of reach.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use xorcast_log::foreign::Coded;
 use xorcast_log::{LeaderId, LogId, NoAnswer, reply};
-use xorcast_model::{Digest, NodeId};
+use xorcast_model::{Digest, NodeId, cbor};
 
 use crate::catalog::Shared;
 use crate::held_cautions::{self, HeldCaution};
@@ -39,6 +39,14 @@ pub async fn answer(shared: Arc<Shared>, from: NodeId, request: Request) -> Byte
         Request::ListResults { unless } => reply(list_results(shared, unless).await),
         Request::DigestOfResults => reply(digest_of_results(shared).await),
         Request::HoldResults { entry, keep, discard } => reply(hold_results(shared, entry, keep, discard).await),
+        Request::HoldCompressed { entry, keep } => {
+            reply(async { hold_results(shared, entry, holdings_of(&keep)?, BTreeSet::new()).await }.await)
+        }
+        // Many may wait for their turn, and do so compressed.
+        Request::RestoreCompressed(committed) => {
+            let restore = async |log| restoring::restore(opening(log), holdings_of(&committed)?, Vec::new()).await;
+            reply(shared.log.take_back(restore).await)
+        }
         Request::HoldCaution(held) => reply(hold_caution(shared, &held).await),
         Request::Restore { committed, started } => {
             reply(shared.log.take_back(|log| restoring::restore(opening(log), committed, started)).await)
@@ -50,6 +58,10 @@ pub async fn answer(shared: Arc<Shared>, from: NodeId, request: Request) -> Byte
                 .await,
         ),
     }
+}
+
+fn holdings_of(Coded(compressed): &Coded<Bytes>) -> Answer<Vec<Holding>> {
+    cbor::decode_compressed(compressed).map_err(|_| NoAnswer::Malformed)
 }
 
 fn leadership(shared: &Shared) -> Answer<Leadership> {

@@ -77,6 +77,8 @@ pub enum Rule {
     StatedAllClears,
     /// Highest counts are looked for in all results, and anew for other columns.
     WholeExaminations,
+    /// Jobs travel compressed between the leader and the holders of their outputs.
+    CompressedHoldings,
     /// No entry takes time that grows with the state.
     BoundedEntries,
     /// A recovery begins its epoch before it recalls anything, and deletes nothing by an unconfirmed setting.
@@ -100,6 +102,7 @@ impl Rule {
             | Warnings | FirstResults => Rules::V3,
             OrderedRequests | PinsInRuns => Rules::V4,
             StatedAllClears | WholeExaminations | BoundedEntries | OrderedRecovery | PinnedDoubts => Rules::V4,
+            CompressedHoldings => Rules::V4,
         }
     }
 }

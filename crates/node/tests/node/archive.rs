@@ -21,6 +21,7 @@ const S: u8 = 2;
 const WINDOWS: i64 = 20;
 /// The newest eight windows stay as they are, and the first has two results.
 const MOVED: usize = WINDOWS as usize - 8 + 1;
+const CATALOG: Service = Service(17);
 const WRITE_VOLUME: Service = Service(140);
 
 struct Years {
@@ -98,6 +99,19 @@ impl Years {
         for &id in boxes {
             self.site.nodes[usize::from(id.0)] = self.boot(id).await;
         }
+    }
+
+    async fn lose_the_log(&mut self) {
+        let (all, voters) = (self.all(), self.site.nodes[0].catalog.status().voters);
+        self.crash(&all);
+        for voter in voters {
+            let disk = self.disks[usize::from(voter.0)].mount();
+            for file in disk.list("catalog").await.unwrap() {
+                disk.remove(&file.name).await.unwrap();
+            }
+        }
+        self.restart(&all).await;
+        sleep(Duration::from_secs(30)).await;
     }
 
     fn all(&self) -> BTreeSet<NodeId> {
@@ -199,20 +213,40 @@ async fn volumes_and_their_jobs_outlive_the_log() {
     let mut years = Years::start().await;
     years.until_moved(&years.site.nodes[0]).await;
     years.assert_swept().await;
-    let (all, voters) = (years.all(), years.site.nodes[0].catalog.status().voters);
-    years.crash(&all);
-    for voter in voters {
-        let disk = years.disks[usize::from(voter.0)].mount();
-        for file in disk.list("catalog").await.unwrap() {
-            disk.remove(&file.name).await.unwrap();
-        }
-    }
-    years.restart(&all).await;
-    sleep(Duration::from_secs(30)).await;
+    years.lose_the_log().await;
     years.site.nodes[0].recover("test").await.unwrap();
     sleep(Duration::from_secs(3_600)).await;
     assert!(years.site.nodes[0].tables().await.unwrap().is_empty(), "the log was lost");
     years.assert_outputs(&years.site.nodes[1]).await;
+}
+
+/// A volume has up to 256 jobs, and the shipped forecast 8 kB of SQL.
+#[tokio::test(start_paused = true)]
+async fn a_volumes_jobs_travel_with_one_copy_of_their_sql() {
+    let (mut years, most) = (Years::start().await, watch::Sender::new(0));
+    let count_copies = |years: &Years| {
+        for id in years.all() {
+            years.site.network.intercept(id, |service, handler| {
+                let most = most.clone();
+                Arc::new(move |from, request| {
+                    let copies = request.windows(6).filter(|it| service == CATALOG && it == b"sort t").count();
+                    most.send_modify(|most| *most = copies.max(*most));
+                    handler(from, request)
+                })
+            });
+        }
+    };
+    count_copies(&years);
+    years.until_moved(&years.site.nodes[0]).await;
+    sleep(Duration::from_secs(60)).await;
+    let from_the_leader = most.send_replace(0);
+
+    years.lose_the_log().await;
+    count_copies(&years);
+    years.site.nodes[0].recover("test").await.unwrap();
+    years.assert_outputs(&years.site.nodes[1]).await;
+    let back = *most.borrow();
+    assert!(from_the_leader <= 1 && back <= 1, "{from_the_leader}, and {back} on the way back");
 }
 
 #[tokio::test(start_paused = true)]
