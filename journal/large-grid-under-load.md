@@ -10,3 +10,30 @@ But the calls of such a job grow with the square of the segments, and the listin
 3. With files 4 s apart, how long after the last does the window become final?
 
 Each takes 40 machines of 8 cores. Fewer cores would measure only their lack.
+
+## The answers
+
+They are of 1fcf9285, with the input of [the starved segments](starved-segments.md) and DuckDB's digest, which every result had. Five crates that no row passes through were optimized for size.
+`xorcast ingest` pushed each box's 15 files and its receipt, all 2,000 at once. `xorcast submit` ran each job, and its time includes fetching 16 MB.
+
+| | Seconds | 0.8.0 | Target | Changes of leader without a fault |
+|---|---|---|---|---|
+| A push of all 30,000 files, to the last acknowledgement | 30, 28 | No progress | 60 | 0 |
+| A job by hand, plain | 46 | None in five minutes | 60 | 0 |
+| The same, coded | 30 | | 60 | 0 |
+| Coded, with the leader killed 4 to 20 s into it and 13 other boxes killed or paused | 42, 38, 33, 33, 37, 36, **and once no result in 150** | | | |
+| The same after a restart of all boxes, so with one copy of the input | 114 | | | |
+| Coded, submitted by 40 clients at once | **95, and 35 clients gave up** | | 60 | **1** |
+| Files 4 s apart, with 60 faults: from the close to the final result, in one window | 7.7 | 55.8 | 30 | 0 |
+
+The largest box had 461 MiB.
+
+- **The job that had no result is not explained.** Its logs were deleted with its grid before they were read, and six more tries did not repeat it. It was the sixth job on its grid, after the 40 clients.
+  A guess is that some boxes had dropped their copies from memory, as in the row below it.
+- With one copy, a wave takes over 20 s. The successor waited 33 s for its predecessor's tasks, and could adopt only 339 of them.
+- [The 40 clients](bugs/crowd-of-submitters-unseats-the-leader.md) were a new bug. Clients that only wait for a job cost the leader's segment a fifth of its air, and the job nothing.
+- When 39 clients fetched the 16 MB at once, three gave up, and the others took up to 50 s.
+
+## A wrong guess
+
+The imports of a wave are refused above 8 MiB, and each task then pulls from 79 cells. That looked like the cause of 0.8.0's failure, and was going to be rewritten. But the job ends within twice its air with those pulls, so they were left alone.
