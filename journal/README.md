@@ -13,6 +13,7 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 |---|---|
 | [Where the time goes](where-the-time-goes.md) | On 2,000 boxes the machines mostly wait: for the log, and for starved segments |
 | [2,000 boxes with starved segments](starved-segments.md) | 6 to 9 s, where it was 13 to 48. The worst machine's files and the largest feeders keep it from 5.2 |
+| [2,000 boxes under load](large-grid-under-load.md) | A push of all files takes 30 s, and so does a job by hand. A crowd of clients unseated the leader |
 | [A late segment does less](late-segments.md) | Missed files and polls doubled a starved segment's air. To reduce its keys elsewhere lost, and its own files now set the time |
 | [The way to the pin](way-to-the-pin.md) | The newest files stay unpacked, and a gatherer is left only for silence. A usual listing still took 1.3 s on 2,000 boxes |
 | [The instruments](instruments.md) | Starved segments on one machine, a table for each window, and a sampler that lost its core |

@@ -9,7 +9,7 @@ use xorcast_node::Error;
 use xorcast_node::api::{Acknowledged, Ingest, SendReceipt, Upload};
 use xorcast_node::http::INBOX_FOLDER;
 
-use super::{Client, TURN_WAIT_MAX, in_order, is_overtaken, json};
+use super::{Client, TURN_WAIT_MAX, Turns, is_overtaken, json};
 use crate::cluster::NodeState;
 use crate::exit::bad_file;
 use crate::host::now_unix_ms;
@@ -26,7 +26,8 @@ impl Client {
             let request = Ingest { files, ..request.clone() };
             let post = || self.request(&node, Method::POST, "/v1/ingest").json(&request);
             // It may be a lookup table's new version.
-            let answer = if request.window.is_none() { in_order(post).await } else { json(post()).await };
+            let answer =
+                if request.window.is_none() { Turns::default().in_order(post).await } else { json(post()).await };
             anyhow::Ok(answer.map_err(|miss| miss.into_error(&node))?)
         };
         // A try uses its uploads up, so one that is overtaken begins with them.

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 use xorcast_node::api::{Job, JobState, ResultQuery, ScheduleResult, Submit};
 use xorcast_node::{Error, ErrorKind, describe_conflicts};
 
-use super::{Client, in_order, json};
+use super::{Client, Turns, json};
 
 /// Several hedges fall inside one wait, so several boxes are always watching the job.
 const WAIT_MS: &str = "1000";
@@ -60,8 +60,10 @@ impl Client {
     }
 
     pub async fn cancel(&self, id: &str) -> Result<Job, Error> {
-        let ask =
-            async |node: &_| in_order(|| self.request(node, Method::POST, "/v1/job/cancel").query(&[("id", id)])).await;
+        let turns = Turns::default();
+        let ask = async |node: &_| {
+            turns.in_order(|| self.request(node, Method::POST, "/v1/job/cancel").query(&[("id", id)])).await
+        };
         self.change(ask).await
     }
 }

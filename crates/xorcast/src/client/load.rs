@@ -10,7 +10,7 @@ use reqwest::Method;
 use xorcast_node::api::{Acknowledged, Load, Stage, StagedFile, Values};
 use xorcast_node::{Error, ErrorKind};
 
-use super::{Client, in_order, json};
+use super::{Client, Turns, json};
 use crate::cluster::NodeState;
 use crate::input::InputFile;
 
@@ -55,7 +55,8 @@ impl Client {
             let (files, acknowledged): (Vec<StagedFile>, Vec<_>) = staged.try_collect().await?;
             let node = self.named(&files[0].node)?;
             let load = Load { table: table.to_owned(), files, replaces: replaces.into() };
-            let commit = in_order(|| self.request(&node, Method::POST, "/v1/load").json(&load));
+            let post = || self.request(&node, Method::POST, "/v1/load").json(&load);
+            let commit = async { Turns::default().in_order(post).await };
             let is_new = self.unless_silent(&node, commit).await?;
             anyhow::Ok((acknowledged, is_new))
         };

@@ -8,6 +8,7 @@ mod jobs;
 mod live;
 mod load;
 mod queries;
+mod turns;
 
 use std::fs;
 use std::path::Path;
@@ -19,15 +20,16 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use reqwest::{Method, RequestBuilder, Response, StatusCode};
+use reqwest::{Method, RequestBuilder, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep_until, timeout};
-use xorcast_node::http::{POSITION_HEADER, POSITION_WANTED, Role};
+use xorcast_node::http::Role;
 use xorcast_node::{Error, ErrorKind, Refusal};
 
 pub use self::backup::BackupClient;
 pub use self::fetch::Report;
+use self::turns::Turns;
 use crate::cluster::{NodeState, State};
 use crate::config::token_path;
 use crate::exit::bad_file;
@@ -116,7 +118,8 @@ impl Client {
 
     /// For a change. No copy of it takes effect after a later one.
     pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, Error> {
-        self.change(async |node| in_order(|| self.request(node, Method::POST, path).json(body)).await).await
+        let turns = Turns::default();
+        self.change(async |node| turns.in_order(|| self.request(node, Method::POST, path).json(body)).await).await
     }
 
     /// Any copy may be the one that has overtaken the others, so none is dropped for being slow.
@@ -292,16 +295,6 @@ async fn parsed<T: DeserializeOwned>(response: Response) -> Result<T, Miss> {
 
 async fn in_time<T>(wait: Duration, work: impl Future<Output = Result<T, Miss>>) -> Result<T, Miss> {
     timeout(wait, work).await.unwrap_or_else(|_| Err(Miss::Silent("timed out".into())))
-}
-
-/// The box acts only once it has been sent back a position of the log, which shows that we were still waiting then.
-/// One of release 0.8.0 acts at once.
-async fn in_order<T: DeserializeOwned>(request: impl Fn() -> RequestBuilder) -> Result<T, Miss> {
-    let response = request().header(POSITION_HEADER, POSITION_WANTED).send().await?;
-    match response.headers().get(POSITION_HEADER).filter(|_| response.status() == StatusCode::PRECONDITION_REQUIRED) {
-        Some(position) => json(request().header(POSITION_HEADER, position)).await,
-        None => parsed(successful(response).await?).await,
-    }
 }
 
 fn is_overtaken(error: &impl ToString) -> bool {
