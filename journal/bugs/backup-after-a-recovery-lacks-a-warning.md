@@ -6,4 +6,8 @@
 
 **Cause.** By reading, a backup has only the log's warnings, and after a forced recovery the boxes hand theirs in a little later. The list used to show the warning only then, which had kept the test from that moment.
 
-**Not mended,** and no test shows it now: that one waits for the leader's own word again, and passed eight times of eight. A backup should wait for the hand-in.
+**Fix.** Before it reads the log for a backup, the leader asks every box that is up whether it has a board to hand in, or has yet to hear of the recovery. It waits until none has.
+
+**Test.** That one, as it was before it had been made to wait for the leader's own word.
+
+**Cost.** One call to each box for each pass. After 30 s the backup goes on and the leader logs the boxes, since a full board or a segment that is set apart must not stop every backup.

@@ -6,8 +6,9 @@
 
 **Cause.** Each backup wrote `latest` without a look.
 
-**Fix.** It leaves `latest` alone if that has meanwhile come to name a later state. Comparing times would let one wrong clock hide all later backups. Two backups that end between one read and one write can still cross.
+**Fix.** It names the point with the last state among those that have appeared since it began, lists the points again, and repeats that until nothing is new. Comparing times would let one wrong clock hide all later backups.
+A first fix only read `latest` before it wrote, so two backups could still cross. They now can only if the slower dies between its write and its last look.
 
-**Test.** `a_slow_backup_does_not_hide_one_that_began_later` in `crates/node/tests/node/backups.rs`.
+**Test.** `a_slow_backup_does_not_hide_one_that_began_later` and `a_backup_that_is_slow_to_name_its_point_does_not_hide_a_later_one` in `crates/node/tests/node/backups.rs`.
 
-**Cost.** Two small reads.
+**Cost.** Three listings of `points/`, for which a bucket's keys need the right.

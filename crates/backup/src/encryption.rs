@@ -1,6 +1,8 @@
 //! Encrypts each file of a backup by itself, with AES-256-GCM under a key of its own. Its name is authenticated with it, so
 //! no file can stand in for another.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::rand::{SystemRandom, generate};
@@ -123,6 +125,10 @@ impl<S: Store> Store for Encrypting<S> {
         self.store.has(&self.stored_name(name)).await
     }
 
+    async fn list(&self, folder: &str) -> Result<BTreeSet<String>> {
+        self.store.list(folder).await
+    }
+
     async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
         let Some(key) = &self.key else { return self.store.put(name, bytes).await };
         let file = key.encrypt(name, &bytes);
@@ -149,6 +155,14 @@ mod tests {
 
         async fn has(&self, name: &str) -> Result<bool> {
             Ok(self.borrow().contains_key(name))
+        }
+
+        async fn list(&self, folder: &str) -> Result<BTreeSet<String>> {
+            Ok(self
+                .borrow()
+                .keys()
+                .filter_map(|it| Some(it.strip_prefix(folder)?.strip_prefix('/')?.to_owned()))
+                .collect())
         }
 
         async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {

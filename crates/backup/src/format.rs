@@ -20,6 +20,7 @@ use xorcast_model::{Digest, Grid, Object, Window};
 use crate::{Error, Result, Store};
 
 const MAGIC: &[u8] = b"xorcast backup 1\n";
+pub(crate) const POINTS: &str = "points";
 pub(crate) const LATEST: &str = "latest";
 
 /// A grid as it is now.
@@ -116,7 +117,7 @@ pub(crate) fn is_object_file(name: &str) -> bool {
 }
 
 pub(crate) fn point_file(name: &str) -> String {
-    format!("points/{name}")
+    format!("{POINTS}/{name}")
 }
 
 pub(crate) fn damaged(file: &str, how: &str) -> Error {

@@ -18,6 +18,8 @@ mod restore;
 mod successors;
 mod take;
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 pub use xorcast_book::{Confirmation, RestoreStep};
 use xorcast_model::{Digest, Grid, NodeId, Object};
@@ -44,6 +46,9 @@ pub trait Store {
     async fn get(&self, name: &str) -> Result<Option<Bytes>>;
 
     async fn has(&self, name: &str) -> Result<bool>;
+
+    /// The names of the files in a folder, without the folder's.
+    async fn list(&self, folder: &str) -> Result<BTreeSet<String>>;
 
     /// The file appears whole or not at all, and is durable when this returns.
     async fn put(&self, name: &str, bytes: Bytes) -> Result<()>;

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use chrono::DateTime;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -11,13 +10,14 @@ use xorcast_input::Manifest;
 use xorcast_model::{Digest, Grid, NodeId, Object, ObjectId};
 
 use crate::contents::{Item, REQUESTS_AT_ONCE_MAX, describe, in_batches, items, read_manifest};
-use crate::format::{LATEST, Point, object_file, point_file};
+use crate::format::{LATEST, POINTS, Point, object_file, point_file};
 use crate::{Content, Error, Remote, Result, Store, seal};
 
 /// An object that is still listed, and could not be read in so many passes, is taken to be out of reach.
 const TRIES_MAX: u32 = 3;
 /// Each pass takes a fraction of the time of the one before, unless the grid drops input faster than it can be copied.
 const PASSES_MAX: usize = 20;
+const WITH_INPUT: &str = "-with-input";
 const NAMED_MAX: usize = 5;
 /// Their files are in memory. They are of a few windows, and so of all segments.
 const MANIFESTS_AT_ONCE_MAX: usize = 256;
@@ -62,7 +62,7 @@ struct Copier<'a, S, R> {
 pub async fn take(store: &impl Store, remote: &impl Remote, options: TakeOptions) -> Result<Taken> {
     let (stored, failures, taken) = Default::default();
     let mut copier = Copier { store, remote, options, stored, failures, taken };
-    let latest_at_start = store.get(LATEST).await?;
+    let earlier_points = store.list(POINTS).await?;
     for _ in 0..PASSES_MAX {
         remote.wait_for_turn(copier.taken.catalog_bytes as u64).await?;
         let snapshot = remote.snapshot().await?;
@@ -89,22 +89,33 @@ pub async fn take(store: &impl Store, remote: &impl Remote, options: TakeOptions
             )));
         }
         let time = DateTime::from_timestamp_millis(snapshot.terms.unix_ms).unwrap_or_default();
-        let kind = if options.with_input { "-with-input" } else { "" };
+        let kind = if options.with_input { WITH_INPUT } else { "" };
         let name = format!("{}-{}{kind}", time.format("%Y%m%dT%H%M%SZ"), state.position());
         let point = Point { name: name.clone(), snapshot, has_input: options.with_input, lost: digests };
         store.put(&point_file(&name), seal(&point)).await?;
-        if !is_overtaken(store, latest_at_start, &state).await? {
-            store.put(LATEST, format!("{name}\n").into()).await?;
-        }
+        name_latest(store, &name, &earlier_points).await?;
         return Ok(Taken { point: name, lost, ..copier.taken });
     }
     Err(Error::Failed("no backup was made, as objects kept expiring before they were copied".into()))
 }
 
-/// Whether a backup of a later state has ended meanwhile. No clock decides that, or a wrong one would hide all later backups.
-async fn is_overtaken(store: &impl Store, latest_at_start: Option<Bytes>, state: &State) -> Result<bool> {
-    Ok(store.get(LATEST).await? != latest_at_start
-        && Point::read(store, None).await?.snapshot.state()?.position() > state.position())
+/// Of the backups that have ended since this one began, `latest` gets that of the last state. No clock decides that, or a wrong
+/// one would hide all later backups. Whoever writes last looks again, so two that cross agree.
+async fn name_latest(store: &impl Store, own: &str, earlier_points: &BTreeSet<String>) -> Result<()> {
+    let mut written = None;
+    loop {
+        let new = &store.list(POINTS).await? - earlier_points;
+        let last = new.into_iter().chain([own.to_owned()]).filter_map(|it| Some((position_of(&it)?, it))).max();
+        let Some((_, name)) = last.as_ref().filter(|_| last != written) else { return Ok(()) };
+        store.put(LATEST, format!("{name}\n").into()).await?;
+        written = last;
+    }
+}
+
+/// `None` for any other file, such as one that is being written.
+fn position_of(point: &str) -> Option<u64> {
+    let (time, position) = point.trim_end_matches(WITH_INPUT).split_once('-')?;
+    position.parse().ok().filter(|_| time.bytes().all(|it| it.is_ascii_alphanumeric()))
 }
 
 impl<S: Store, R: Remote> Copier<'_, S, R> {

@@ -10,6 +10,7 @@ use xorcast_model::{NodeId, SegmentId, Window};
 
 use crate::listing::{Part, join};
 use crate::shelf::{BlockId, hint_of_push};
+use crate::source::{SourceFacts, Standing};
 use crate::table::TableData;
 use crate::window::SegmentPart;
 use crate::{
@@ -126,6 +127,22 @@ impl Input {
     pub fn boxes_with_files(&self, table: &str, windows: Range<Window>) -> BTreeSet<NodeId> {
         let kept = self.data(table).into_iter().flat_map(|data| data.windows.range(windows.clone()));
         kept.flat_map(|(_, facts)| facts.segments.values()).flat_map(|it| it.files_by_box.keys().copied()).collect()
+    }
+
+    /// The segments that have files in these windows from a box which may deliver more. One stream may come through any box.
+    pub fn feeding_segments(&self, table: &str, windows: Range<Window>) -> BTreeSet<SegmentId> {
+        let (Some(data), mut found) = (self.data(table), BTreeSet::new()) else { return [].into() };
+        let boxes = |is_meant: fn(&SourceFacts) -> bool| {
+            BTreeSet::from_iter(data.sources.iter().filter(|it| is_meant(it.1)).filter_map(|it| data.box_of(it.0)))
+        };
+        let owing = boxes(SourceFacts::is_owed);
+        let stopped = boxes(|it| matches!(it.standing, Standing::Stopped { .. }) && it.standing != Standing::ABSENT);
+        let has_stream = data.sources.iter().any(|(source, it)| source.node.is_none() && it.is_owed());
+        let may_deliver = |node| owing.contains(node) || (has_stream && !stopped.contains(node));
+        for (segment, part) in data.windows.range(windows).flat_map(|it| &it.1.segments) {
+            found.extend((!found.contains(segment) && part.files_by_box.keys().any(may_deliver)).then_some(*segment));
+        }
+        found
     }
 
     /// Those of some segments that have files in a window.

@@ -45,14 +45,14 @@ impl Live {
             if self.briefing().all_schedules().is_empty() && lead.state(|state| state.schedules().is_empty()) {
                 continue;
             }
-            let (heard_unix_ms, usual) = ((self.unix_ms)(), usuals.lock().clone());
+            let (heard_unix_ms, usual, grid) = ((self.unix_ms)(), usuals.lock().clone(), self.link.grid());
             let known = written.as_ref().filter(|_| listed_at.is_some_and(|it| it.elapsed() < LISTING_INTERVAL));
             let known = known.map(|it| (it.wide_schedules.clone(), it.history.clone()));
             listed_at = listed_at.filter(|_| known.is_some()).or(Some(Instant::now()));
             let studied = lead.study_files(move |state| {
                 let wide = Vec::from_iter(state.ranked_schedules().into_iter().filter(|it| !Briefing::covers(it)));
                 let known = known.clone().filter(|it| it.0 == wide).map(|it| it.1);
-                let history = known.unwrap_or_else(|| history::list(state, heard_unix_ms / 1000));
+                let history = known.unwrap_or_else(|| history::list(state, &grid, heard_unix_ms / 1000));
                 (state.position(), Briefing::of(state, heard_unix_ms / 1000, &usual, history))
             });
             let Ok((position, briefing)) = studied.await else { continue };

@@ -109,6 +109,11 @@ impl Live {
         _ = timeout(BRIEFING_WAIT_MAX, wait).await;
     }
 
+    /// Where the log was when this box's briefing was written.
+    pub fn briefed_at(&self) -> xorcast_catalog::Position {
+        self.stamp().edition.0
+    }
+
     /// Gives the last briefing of a history that a forced recovery has ended, when the next one's takes its place.
     pub async fn until_history_is_lost(&self) -> Arc<Briefing> {
         let mut news = self.briefing.subscribe();

@@ -5,15 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 use xorcast_catalog::{RankedSchedule, Rule, State, Table, schedule_behind, window_after};
-use xorcast_model::Window;
 use xorcast_model::engine::SHARE_COLUMN;
+use xorcast_model::{Grid, Window};
 
-use crate::life_s;
+use crate::{last_uncut, life_s};
 
 /// Each goes to every segment. A row for each of 25,000 feeders fits.
 pub(crate) const PAGE_BYTES_MAX: u64 = 1 << 20;
-/// Of all pages, before they are compressed to about a quarter.
-const BYTES_MAX: u64 = 512 << 20;
+/// Of all pages, before they are compressed to about a quarter. Four weeks of 5,000 feeders' quarter hours fit.
+const BYTES_MAX: u64 = 1 << 30;
+const TOO_MUCH: &str = "which is too much for every box to keep";
 /// So long a cut can go by the forecasts from before it. They are listed that far beyond what their readers look ahead.
 const AHEAD_S: i64 = 7 * 86_400;
 const AHEAD_WINDOWS_MAX: i64 = 1_000;
@@ -42,6 +43,9 @@ pub struct Shelf {
     /// Of a table of forecasts: later windows are not listed.
     #[n(7)]
     pub horizon: Option<Window>,
+    /// Of results that count by a key: see [`last_uncut`].
+    #[cbor(n(8), default)]
+    pub uncut: Vec<Window>,
 }
 
 impl Shelf {
@@ -78,6 +82,11 @@ pub fn obstacle(of: &RankedSchedule, all: &[RankedSchedule], history: &History) 
     first_obstacle(of, all, history, &mut BTreeSet::new())
 }
 
+/// The obstacle, if it is the size of a history.
+pub fn excess(of: &RankedSchedule, all: &[RankedSchedule], history: &History) -> Option<String> {
+    obstacle(of, all, history).filter(|it| it.ends_with(TOO_MUCH))
+}
+
 /// Many paths may lead to one schedule, so `seen` has those that were met.
 fn first_obstacle<'a>(
     of: &'a RankedSchedule,
@@ -111,7 +120,7 @@ fn needs_shelf(reader: &RankedSchedule, table: &str, all: &[RankedSchedule]) -> 
 }
 
 /// For the chains that can run, the first schedule's first.
-pub(crate) fn list(state: &State, now_unix_s: i64) -> History {
+pub(crate) fn list(state: &State, grid: &Grid, now_unix_s: i64) -> History {
     let (all, mut history) = (state.ranked_schedules(), History::new());
     // Boxes of an earlier release would keep none of it.
     if !state.rules().has(Rule::Warnings) {
@@ -146,18 +155,20 @@ pub(crate) fn list(state: &State, now_unix_s: i64) -> History {
             let ahead_s = reach_s.unwrap_or(0) + AHEAD_S.min(AHEAD_WINDOWS_MAX * i64::from(*window_s));
             Window::containing(now_unix_s + ahead_s, *window_s)
         });
+        if let Some(RankedSchedule { name, schedule, .. }) = source.filter(|it| it.schedule.coverage.is_some()) {
+            shelf.uncut = last_uncut(state, grid, name, Window::containing(now_unix_s, schedule.window_s));
+        }
         let pages = match (source, shelf.table.as_ref().zip(shelf.horizon)) {
             (Some(source), _) => Ok(results(state, source, has_shares, now_unix_s - shelf.span_s, now_unix_s)),
             (None, Some((table, horizon))) => forecasts(state, table, now_unix_s - shelf.span_s, now_unix_s, horizon),
             (None, None) => Err(format!("table {name:?} is gone")),
         };
         let pages = pages.and_then(|pages| match pages.iter().map(|it| it.2).sum::<u64>() {
-            _ if pages.last().is_some_and(|it| it.2 > PAGE_BYTES_MAX) => Err(format!(
-                "{name} has over {} MiB in a window, which is too much for every box to keep",
-                PAGE_BYTES_MAX >> 20
-            )),
+            _ if pages.last().is_some_and(|it| it.2 > PAGE_BYTES_MAX) => {
+                Err(format!("{name} has over {} MiB in a window, {TOO_MUCH}", PAGE_BYTES_MAX >> 20))
+            }
             bytes if bytes > bytes_left => {
-                Err(format!("with {name}, every box would keep over {} MiB of history", BYTES_MAX >> 20))
+                Err(format!("with {name} the history has over {} MiB, {TOO_MUCH}", BYTES_MAX >> 20))
             }
             bytes => Ok((bytes_left -= bytes, pages).1),
         });

@@ -6,7 +6,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `briefing`, `author`, `courier`, `lookups` | What the log says of tables and schedules, and how it gets onto every box's disk |
-//! | `history`, `pages` | What chains of schedules look back on, and how that gets there too |
+//! | `history`, `cuts`, `pages` | What chains of schedules look back on, and how that gets there too |
 //! | `notes`, `journal` | The files that a segment has listed, and those that wait for the log |
 //! | `island`, `selection` | How an island finds its files, and counts each once |
 //! | `apart` | How a segment with a poor uplink becomes an island |
@@ -19,6 +19,7 @@ mod author;
 mod briefing;
 mod calls;
 mod courier;
+mod cuts;
 mod desk;
 mod figures;
 mod highest;
@@ -47,10 +48,11 @@ use xorcast_store::Disk;
 use xorcast_vault::Vault;
 
 pub use crate::briefing::Briefing;
+pub use crate::cuts::{WINDOWS_BEFORE, feeding_segments, jobs_of_own_time, lacking_below, lacking_boxes, last_uncut};
 pub use crate::desk::{NoFigures, Question, Shift, check_window};
 pub use crate::figures::{FIGURES_BYTES_MAX, Figures, Label, Recall};
 pub use crate::highest::{Highest, Origin};
-pub use crate::history::{History, Listed, Shelf, obstacle};
+pub use crate::history::{History, Listed, Shelf, excess, obstacle};
 pub use crate::island::{Gathered, Island};
 pub use crate::notes::{Note, Offer};
 pub use crate::pages::{Page, PageId, PageShares};

@@ -48,6 +48,7 @@ impl Node {
         if knows_version < version {
             return Err(Error::invalid("this program is too old to back this grid up. Install the grid's release"));
         }
+        crate::warnings::until_handed_in(self, &lead).await;
         let mut unheard = Vec::from_iter(self.link.grid().nodes());
         let answers = self.streams().hand_over(unheard.clone(), xorcast_stream::HandOver::GoOn).await;
         unheard.retain(|id| !answers.contains_key(id));

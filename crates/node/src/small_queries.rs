@@ -173,14 +173,27 @@ impl Node {
             _ = started.send(());
             let (mut sources, mut answer) = (BTreeMap::<Source, Vec<Blob>>::new(), Vec::new());
             for (source, chunks) in stored.into_iter().chain(sifted) {
-                chunks.into_iter().try_for_each(keeper(sources.entry(source).or_default(), &resources))?;
+                chunks.into_iter().try_for_each(keeper(
+                    sources.entry(source).or_default(),
+                    &resources,
+                    ROWS_BYTES_MAX,
+                ))?;
             }
             for (reading, rows) in fetched {
-                let mut keep =
-                    keeper(sources.entry(Source::Table(reading.table.name.clone())).or_default(), &resources);
+                let mut keep = keeper(
+                    sources.entry(Source::Table(reading.table.name.clone())).or_default(),
+                    &resources,
+                    ROWS_BYTES_MAX,
+                );
                 reading.read(rows, &*plan, &resources.abandoned, &mut keep)?;
             }
-            let conflicting_rows = run_alone(&*plan, sources, &resources, &mut keeper(&mut answer, &resources))?;
+            let conflicting_rows = run_alone(
+                &*plan,
+                sources,
+                &resources,
+                ROWS_BYTES_MAX,
+                &mut keeper(&mut answer, &resources, ROWS_BYTES_MAX),
+            )?;
             Ok((answer, conflicting_rows))
         });
         tokio::select! { biased;
@@ -195,11 +208,12 @@ impl Node {
 pub(crate) fn keeper<'a>(
     kept: &'a mut Vec<Blob>,
     resources: &'a Resources,
+    bytes_max: usize,
 ) -> impl FnMut(Bytes) -> engine::Result<()> + Send + 'a {
     let mut bytes = kept.iter().map(Blob::len).sum::<usize>();
     move |piece| {
         bytes += piece.len();
-        if bytes > ROWS_BYTES_MAX {
+        if bytes > bytes_max {
             return Err(EngineError::Local(too_large().message));
         }
         kept.push(resources.scratch.keep(piece)?);
@@ -212,6 +226,7 @@ pub(crate) fn run_alone(
     plan: &dyn Plan,
     mut sources: BTreeMap<Source, Vec<Blob>>,
     resources: &Resources,
+    stage_bytes_max: usize,
     file: Sink<'_>,
 ) -> engine::Result<u64> {
     let (mut finished, mut conflicts) = (Vec::new(), Conflicts::default());
@@ -244,7 +259,12 @@ pub(crate) fn run_alone(
         let mut result = Vec::new();
         conflicts.add(
             &info,
-            stage.reduce(&[TokenRange::ALL], streams, &resources.abandoned, &mut keeper(&mut result, resources))?,
+            stage.reduce(
+                &[TokenRange::ALL],
+                streams,
+                &resources.abandoned,
+                &mut keeper(&mut result, resources, stage_bytes_max),
+            )?,
         );
         finished
             .push((info.id, result.iter().map(|it| stage.weigh_result(&it.read_all()?)).sum::<engine::Result<_>>()?));

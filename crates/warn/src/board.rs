@@ -64,6 +64,9 @@ pub struct Warning {
     /// The segments that the last result which had it could not read.
     #[cbor(n(5), default)]
     pub unread: BTreeSet<SegmentId>,
+    /// A forced recovery or a restore has ended its history. If the log lacks its alert, no operator has removed that.
+    #[cbor(n(6), default)]
+    pub is_orphan: bool,
 }
 
 /// A receiver has had these warnings, each by its `since`, in this life of its.
@@ -94,7 +97,15 @@ impl Topic {
 
 impl Warning {
     pub(crate) fn new(since: Version, version: Version, figures: Figures) -> Self {
-        Self { since, version, figures, grounded: None, told: Vec::new(), unread: BTreeSet::new() }
+        Self { since, version, figures, grounded: None, told: Vec::new(), unread: BTreeSet::new(), is_orphan: false }
+    }
+
+    /// The next alert of its name takes it over, even if that was set anew.
+    fn adopt(&mut self, defined_unix_ms: i64) {
+        for it in [&mut self.since, &mut self.version].into_iter().chain(&mut self.grounded) {
+            it.defined_unix_ms = defined_unix_ms;
+        }
+        self.is_orphan = false;
     }
 }
 
@@ -148,7 +159,10 @@ impl Board {
     pub fn follow(&mut self, sentries: &BTreeMap<String, Sentry>, place: &Place, now_unix_ms: i64) {
         let mut bytes = 0;
         for (Topic { alert, subject }, level) in &mut self.levels {
-            let Some(Warning { version, .. }) = level.warning else {
+            if let Some((orphan, sentry)) = level.warning.as_mut().filter(|it| it.is_orphan).zip(sentries.get(alert)) {
+                orphan.adopt(sentry.terms.defined_unix_ms);
+            }
+            let Some(Warning { version, is_orphan, .. }) = level.warning else {
                 if let (Some(sentry), Subject::Key(key)) = (sentries.get(alert), subject) {
                     level.end_dismissal(sentry, key);
                 }
@@ -157,6 +171,7 @@ impl Board {
             let defined_unix_ms = sentries.get(alert).map(|it| it.terms.defined_unix_ms);
             let sentry = sentries.get(alert).filter(|_| defined_unix_ms == Some(version.defined_unix_ms));
             match (sentry, subject) {
+                (None, _) if is_orphan => {}
                 // Another island may have heard the log later.
                 (None, _) if place.island.is_some() && defined_unix_ms < Some(version.defined_unix_ms) => {}
                 // An operator has removed the alert, or given it another key.
@@ -223,6 +238,11 @@ impl Board {
             };
             level.warning.is_some() || level.cleared.is_some_and(is_recent)
         });
+    }
+
+    /// For the board of a history that a forced recovery has ended.
+    pub fn orphan(&mut self) {
+        self.levels.values_mut().flat_map(|it| &mut it.warning).for_each(|it| it.is_orphan = true);
     }
 
     pub fn note(&mut self, Told { life, warnings }: &Told) {

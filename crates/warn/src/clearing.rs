@@ -16,8 +16,10 @@ pub struct Chain {
     pub top: String,
     /// By name.
     pub records: BTreeMap<String, Record>,
-    /// The segments of whose readings its newest results have none, though there may be some.
+    /// The segments whose readings its newest results may lack, since those are out of reach.
     pub unread: BTreeSet<SegmentId>,
+    /// Those of them of which the results have some.
+    pub partly_read: BTreeSet<SegmentId>,
 }
 
 /// One result.
@@ -31,7 +33,7 @@ pub struct Record {
     pub tally: Arc<Tally>,
     /// If readings that it lacks may merely be late, the results of the windows just before.
     pub before: Option<Vec<Arc<Tally>>>,
-    /// If the chain has unread segments, the last results that still read them.
+    /// If the chain has unread segments, the last results that lacked no segment.
     pub before_cut: Vec<Arc<Tally>>,
     /// By table.
     pub reads: BTreeMap<String, Read>,
@@ -77,6 +79,8 @@ pub struct Judgement {
     pub unmoved: BTreeSet<String>,
     /// See [`Chain::unread`].
     pub unread: BTreeSet<SegmentId>,
+    /// Those of them on which no key's firing can rest.
+    pub wholly_unread: BTreeSet<SegmentId>,
     /// A reason that holds for any key.
     pub holds_all: Option<Arc<str>>,
     /// Those of which the newest results count any readings, firing or not. `None` if none of them counts by the key.
@@ -215,8 +219,8 @@ impl Chain {
 }
 
 impl Judgement {
-    /// Whether a key's warning ends in spite of the cut. The other side has none of its readings, so it cannot find that
-    /// it fires, and the result that last had the warning did not read that side either.
+    /// Whether a key's warning ends in spite of the cut. As far as counts show, the other side has none of its readings,
+    /// and the result that last had the warning did not read that side either.
     pub fn excuses(&self, key: &str, unread_when_fired: &BTreeSet<SegmentId>) -> bool {
         self.unmoved.contains(key) && self.unread.is_subset(unread_when_fired)
     }
@@ -273,5 +277,6 @@ pub fn judge(terms: &Terms, statements: &Statements, chain: &Chain, ledger: &Led
     });
     let may_lack_keys = newest().any(|it| it.record.reads.values().any(|read| read.is_short[0]));
     let clear = open.into_iter().map(|it| it.0.clone()).collect();
-    Judgement { clear, doubts, unmoved, unread: chain.unread.clone(), holds_all, heard, blind, may_lack_keys }
+    let (unread, wholly_unread) = (chain.unread.clone(), &chain.unread - &chain.partly_read);
+    Judgement { clear, doubts, unmoved, unread, wholly_unread, holds_all, heard, blind, may_lack_keys }
 }

@@ -3,8 +3,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use xorcast_model::SegmentId;
-
 use crate::{Judgement, Terms, Version};
 
 const KEY_BYTES_MAX: usize = 256;
@@ -74,12 +72,12 @@ impl Finding {
     }
 
     /// Why a key that does not fire is not clear either.
-    pub(crate) fn doubt(&self, key: &str, unread_when_fired: &BTreeSet<SegmentId>) -> Option<String> {
-        let Some(judgement @ Judgement { clear, doubts, holds_all, .. }) = self.judgement() else {
+    pub(crate) fn doubt(&self, key: &str) -> Option<String> {
+        let Some(Judgement { clear, doubts, holds_all, .. }) = self.judgement() else {
             return Some("its readings are being counted".into());
         };
         let reason = doubts.get(key).or(holds_all.as_ref()).map_or("the newest result has no row for it", |it| it);
-        (!clear.contains(key) && !judgement.excuses(key, unread_when_fired)).then(|| reason.to_owned())
+        (!clear.contains(key)).then(|| reason.to_owned())
     }
 
     /// With the live result of its window, which could read what its own job had to leave out.

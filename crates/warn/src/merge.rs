@@ -13,7 +13,7 @@ impl Level {
         let standing = [self.warning, other.warning].into_iter().flatten().filter(|it| Some(it.version) > cleared);
         let warning = standing.reduce(|a, b| {
             let Warning { version, figures, unread, .. } = if b.version > a.version { &b } else { &a }.clone();
-            let grounded = a.grounded.max(b.grounded);
+            let (grounded, is_orphan) = (a.grounded.max(b.grounded), a.is_orphan || b.is_orphan);
             let age = |it: &Warning| (Some(it.since) < cleared, it.since);
             let (mut first, second) = if age(&b) < age(&a) { (b, a) } else { (a, b) };
             for life in second.told.into_iter().filter(|_| second.since == first.since) {
@@ -21,7 +21,7 @@ impl Level {
                     first.told.push(life);
                 }
             }
-            Warning { version, figures, grounded, unread, ..first }
+            Warning { version, figures, grounded, unread, is_orphan, ..first }
         });
         Self { warning, cleared }
     }

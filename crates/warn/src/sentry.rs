@@ -133,7 +133,7 @@ impl Sentry {
 
     /// By the newest finding, once that has been judged.
     pub(crate) fn unread(&self) -> Option<&BTreeSet<SegmentId>> {
-        Some(&self.newest.as_ref()?.judgement()?.unread)
+        Some(&self.newest.as_ref()?.judgement()?.wholly_unread)
     }
 
     pub(crate) fn candidates(&self) -> impl Iterator<Item = &String> {
@@ -165,10 +165,22 @@ impl Sentry {
             None if self.is_stale(version.window, now_unix_ms) => {
                 Verdict::Unknown(format!("the newest result, of {}, is stale", version.window))
             }
-            None => finding
-                .doubt(key, warning.map_or(&BTreeSet::new(), |it| &it.unread))
-                .map_or(Verdict::Clear(version), Verdict::Unknown),
+            None => match finding.doubt(key) {
+                None => Verdict::Clear(version),
+                Some(reason) => warning
+                    .and_then(|it| self.excuse(finding, key, it))
+                    .map_or(Verdict::Unknown(reason), Verdict::Clear),
+            },
         }
+    }
+
+    /// The all-clear of a key that lacks readings during a cut. No count shows that the other side has none of them. So it
+    /// overrules only the windows in which this side saw the key fire, and leaves the other a window to say that it still does.
+    fn excuse(&self, finding: &Finding, key: &str, warning: &Warning) -> Option<Version> {
+        let next = Window { start_unix_s: warning.version.window.start_unix_s + i64::from(self.terms.window_s) };
+        let Version { defined_unix_ms, window, gathered_unix_ms, .. } = finding.version;
+        (window > next && finding.judgement()?.excuses(key, &warning.unread))
+            .then(|| Version { gathered_unix_ms: gathered_unix_ms.min(1), ..Version::before(defined_unix_ms, next) })
     }
 
     fn is_stale(&self, window: Window, now_unix_ms: i64) -> bool {

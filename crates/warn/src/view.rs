@@ -96,13 +96,20 @@ impl Place {
 
 impl View {
     /// Why the newest result neither confirms nor clears this warning.
-    pub fn doubt(&self, Topic { alert, subject }: &Topic) -> Option<String> {
+    pub fn doubt(&self, topic @ Topic { alert, subject }: &Topic) -> Option<String> {
+        if self.is_orphan(topic) {
+            return Some("its alert was lost in a forced recovery: set that again, or dismiss the warning".into());
+        }
         let (Subject::Key(key), Some(sentry)) = (subject, self.sentries.get(alert)) else { return None };
         if let Verdict::Unknown(reason) = sentry.verdict(key, None, self.unix_ms) { Some(reason) } else { None }
     }
 
     pub(crate) fn is_pending(&self, topic: &Topic) -> bool {
-        self.sentries.get(&topic.alert).is_none_or(Sentry::is_pending)
+        self.sentries.get(&topic.alert).is_none_or(Sentry::is_pending) && !self.is_orphan(topic)
+    }
+
+    fn is_orphan(&self, topic: &Topic) -> bool {
+        self.board.warning(topic).is_some_and(|it| it.is_orphan)
     }
 
     /// For a receiver that holds these. In this order.
@@ -154,14 +161,15 @@ impl View {
         notices
     }
 
-    /// The warnings among these that a leader has raised, and the log has lost. It has each before any receiver does.
+    /// The warnings among these that the log has lost. It has each of a leader's before any receiver does. An island's are its own
+    /// while there may be one.
     pub(crate) fn strays(&self, held: &[Notice]) -> Board {
         let is_stray = |Notice { topic, is_firing, version, .. }: &&Notice| {
             *is_firing
                 && self.place.island.is_none()
                 && matches!(topic.subject, Subject::Key(_))
-                && self.sentries.get(&topic.alert).is_some_and(|it| it.terms.defined_unix_ms == version.defined_unix_ms)
-                && !version.is_live()
+                && self.sentries.contains_key(&topic.alert)
+                && (!version.is_live() || self.place.away.is_empty())
                 && (0..=self.unix_ms / 1000).contains(&version.window.start_unix_s)
                 && self.board.warning(topic).is_none()
                 && Some(*version) > self.cleared(topic)
@@ -169,7 +177,7 @@ impl View {
         let level = |Notice { topic, since, version, figures, .. }: &Notice| {
             let window = since.split('.').next().and_then(|it| it.parse().ok()).unwrap_or(version.window);
             let since = Version::before(version.defined_unix_ms, window).min(*version);
-            let warning = Warning::new(since, *version, figures.clone());
+            let warning = Warning { is_orphan: true, ..Warning::new(since, *version, figures.clone()) };
             (topic.clone(), Level { warning: Some(warning), cleared: None })
         };
         Board { levels: held.iter().filter(is_stray).map(level).collect() }

@@ -9,19 +9,24 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
-use tokio::time::Instant;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
 use xorcast_catalog::{RankedSchedule, schedule_behind, window_after};
-use xorcast_live::{Briefing, Figures, Label, NoFigures, PageId, Question, Recall, first_recent};
+use xorcast_live::{Briefing, FIGURES_BYTES_MAX, Figures, Label, NoFigures, PageId, Question, Recall, first_recent};
 use xorcast_model::engine::{Query, RESULTS_PREFIX};
 use xorcast_model::{Digest, Window, cbor};
 
-use super::chain_run::Keys;
+use super::CHAIN_LOOK_INTERVAL;
+use super::chain_run::{Keys, RUN_TIME_MAX};
 use super::sheet::Sheet;
-use crate::Node;
+use crate::{Error, Node};
 
 /// So many closed windows are taken as they are now, and not from the history.
 const FRESH_WINDOWS: i64 = 2;
-const KEPT_BYTES_MAX: usize = 16 << 20;
+const CHAIN_TIME_MAX: Duration = Duration::from_secs(900);
+/// A large result that a client asks for must not push out the one that an alert follows.
+const KEPT_BYTES_MAX: usize = 2 * FIGURES_BYTES_MAX as usize;
+/// Since it was last asked for.
 const KEPT_FOR: Duration = Duration::from_secs(100);
 
 /// A live result, with what it was made from.
@@ -47,6 +52,8 @@ pub(crate) struct Recipe {
 #[derive(Default)]
 pub(crate) struct Chains {
     turn: tokio::sync::Mutex<()>,
+    /// Each alert that waits for its turn subscribes.
+    waiting_alerts: watch::Sender<()>,
     /// By the digest of all that each depends on.
     made: parking_lot::Mutex<VecDeque<(Digest, Instant, Arc<Made>)>>,
     /// Or each who asks at once would make a sheet of their own.
@@ -68,6 +75,7 @@ pub(super) struct Setting {
     pub briefing: Arc<Briefing>,
     pub all: Vec<RankedSchedule>,
     pub now_unix_ms: i64,
+    is_for_alert: bool,
     pages: BTreeSet<PageId>,
     /// By schedule and window, since many paths may lead to one.
     asked: parking_lot::Mutex<BTreeMap<(String, Window), Arc<Answer>>>,
@@ -75,11 +83,26 @@ pub(super) struct Setting {
 
 type Answer = tokio::sync::OnceCell<Result<Arc<Made>, NoFigures>>;
 
+/// A schedule that took longer than its window would never catch up.
+fn chain_time_max(window_s: u32) -> Duration {
+    Duration::from_secs(window_s.into()).clamp(RUN_TIME_MAX, CHAIN_TIME_MAX)
+}
+
 impl Chains {
     fn find(&self, digest: Digest) -> Option<Arc<Made>> {
         let made = &mut *self.made.lock();
         made.retain(|it| it.1.elapsed() < KEPT_FOR);
-        made.iter().find(|it| it.0 == digest).map(|it| it.2.clone())
+        let (.., found) = made.remove(made.iter().position(|it| it.0 == digest)?)?;
+        made.push_front((digest, Instant::now(), found.clone()));
+        Some(found)
+    }
+
+    /// When a long run for a client must end.
+    async fn until_alert_is_kept_waiting(&self) {
+        sleep(RUN_TIME_MAX).await;
+        while self.waiting_alerts.is_closed() {
+            sleep(CHAIN_LOOK_INTERVAL).await;
+        }
     }
 
     fn keep(&self, digest: Digest, new: Made) -> Arc<Made> {
@@ -128,10 +151,24 @@ impl Setting {
 impl Node {
     /// Of any schedule that has live results. Without a window, it is that of the newest rows in reach.
     pub(crate) async fn made_live(&self, name: &str, window: Option<Window>) -> Result<Arc<Made>, NoFigures> {
+        self.made_for(name, window, false).await
+    }
+
+    pub(crate) async fn made_for_alert(&self, name: &str, window: Window) -> Result<Arc<Made>, NoFigures> {
+        self.made_for(name, Some(window), true).await
+    }
+
+    async fn made_for(&self, name: &str, window: Option<Window>, is_for_alert: bool) -> Result<Arc<Made>, NoFigures> {
         let (briefing, now_unix_ms) = (self.live.briefing(), self.best_unix_ms());
         let pages = if briefing.history.is_empty() { [].into() } else { self.live.pages_kept(&briefing.history).await };
-        let setting =
-            Setting { all: briefing.all_schedules(), briefing, now_unix_ms, pages, asked: Default::default() };
+        let setting = Setting {
+            all: briefing.all_schedules(),
+            briefing,
+            now_unix_ms,
+            is_for_alert,
+            pages,
+            asked: Default::default(),
+        };
         let of = setting.schedule(name)?;
         if let Some(reason) = xorcast_live::obstacle(of, &setting.all, &setting.briefing.history) {
             return Err(NoFigures::Invalid(reason));
@@ -222,15 +259,28 @@ impl Node {
         let (named, usual) = (Vec::from_iter(named), setting.briefing.usual.get(&of.name).map(|it| &**it));
         let digest = Digest::of(&cbor::encode(&(of, window, named, Vec::from_iter(lookups), &recall, usual)));
         let label = self.label(window, &behind, digest, recall);
+        if let Some(made) = self.chains.find(digest) {
+            return Ok(made);
+        }
+        let waiting = setting.is_for_alert.then(|| self.chains.waiting_alerts.subscribe());
         let _turn = self.chains.turn.lock().await;
+        drop(waiting);
         if let Some(made) = self.chains.find(digest) {
             return Ok(made);
         }
         let failed = |error| NoFigures::NotNow(format!("schedule {:?} has no live result: {error}", of.name));
         let recipe = Recipe::new(setting, of, &label, inputs, behind);
         let node = self.on(self.cpu.for_chains());
-        let figures = node.run_chained(of, label, &recipe).await.map_err(failed)?;
-        self.finish(setting, of, digest, figures, Some(recipe)).await
+        let time_max = chain_time_max(of.schedule.window_s);
+        let figures = tokio::select! { biased;
+            figures = timeout(time_max, node.run_chained(of, label, &recipe)) => {
+                figures.unwrap_or_else(|_| Err(Error::invalid(format!("it takes one box over {} s", time_max.as_secs()))))
+            }
+            () = self.chains.until_alert_is_kept_waiting(), if !setting.is_for_alert => {
+                Err(Error::unavailable("this box is working for an alert"))
+            }
+        };
+        self.finish(setting, of, digest, figures.map_err(failed)?, Some(recipe)).await
     }
 
     /// Each window of a table that this window's job would read, unless it has not begun or is owed no result.

@@ -1,6 +1,7 @@
 //! Runs a chained schedule's query on this box, over the rows that `chain` has found. And fetches the pages of the history.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use xorcast_archive::{cells_at, header_of, keep_rows, place_of, spellings};
 use xorcast_catalog::{
     Bundled, PAGE_ITEMS_MAX, RankedSchedule, results_definition, schedule_behind, scheduled_id, window_after,
 };
-use xorcast_live::{Briefing, Due, Figures, Label, Page, PageId, PageShares, progress};
+use xorcast_live::{Briefing, Due, FIGURES_BYTES_MAX, Figures, Label, Page, PageId, PageShares, progress};
 use xorcast_model::engine::{
     OutputFormat, Plan, Query, QueryTable, Resources, ResultFile, RowNote, Sink, Source, check_may_go_on,
 };
@@ -23,9 +24,12 @@ use crate::schedule::result_rows::{Fetched, Reading};
 use crate::small_queries::{CancelOnDrop, keeper, run_alone};
 use crate::{Error, Node, Result};
 
-const RUN_TIME_MAX: Duration = Duration::from_secs(30);
-/// Of all the results that it reads, as text. A week of 2,000 feeders' quarter hours fits.
-const TEXT_BYTES_MAX: usize = 64 << 20;
+/// Of a client's query.
+pub(super) const RUN_TIME_MAX: Duration = Duration::from_secs(30);
+/// So much text of results is in memory at once.
+const TEXT_BYTES_MAX: usize = 4 << 20;
+/// Of each table's chunks, and of each stage's. They spill.
+const CHUNKS_BYTES_MAX: usize = 1 << 30;
 
 /// By column, the values of which an island has readings.
 pub(crate) type Keys = BTreeMap<String, BTreeSet<String>>;
@@ -72,7 +76,7 @@ impl Node {
         let (Recipe { briefing, query, inputs, keys, .. }, schedule, window) = (recipe, &of.schedule, label.window);
         let plan = self.plan(query.clone()).await?;
         let (answer, conflicting_rows) =
-            self.run_over(briefing, plan, query.tables.clone(), inputs, keys.clone()).await?;
+            self.run_to_the_end(briefing, plan, query.tables.clone(), inputs, keys.clone()).await?;
         label.conflicting_rows += conflicting_rows;
         let (coverage, mut due) = (schedule.coverage.clone(), Due::default());
         due.progress =
@@ -95,11 +99,24 @@ impl Node {
         inputs: &Inputs,
         keys: Arc<Keys>,
     ) -> Result<(Vec<Blob>, u64)> {
+        let run = self.run_to_the_end(briefing, plan, tables, inputs, keys);
+        timeout(RUN_TIME_MAX, run).await.map_err(|_| Error::invalid("it takes too long for one box"))?
+    }
+
+    /// The same, for a caller that limits the time.
+    async fn run_to_the_end(
+        &self,
+        briefing: &Briefing,
+        plan: Arc<dyn Plan>,
+        tables: Vec<QueryTable>,
+        inputs: &Inputs,
+        keys: Arc<Keys>,
+    ) -> Result<(Vec<Blob>, u64)> {
         let (cancel, resources) = (CancelOnDrop(Arc::default()), &self.query_room.resources);
         let resources =
             Resources { scratch: resources.scratch.for_job(), abandoned: cancel.0.clone(), ..resources.clone() };
 
-        let (mut chunks, mut results, mut text_bytes) = (BTreeMap::<Source, Vec<Blob>>::new(), Vec::new(), 0);
+        let mut chunks = BTreeMap::<Source, Vec<Blob>>::new();
         for table in tables {
             let own = chunks.entry(Source::Table(table.name.clone())).or_default();
             for object in briefing.lookups.get(&table.name).into_iter().flatten().flat_map(|it| &it.objects) {
@@ -111,7 +128,21 @@ impl Node {
                     stored.into_iter().map(|it| resources.scratch.keep(it)).collect::<std::io::Result<Vec<_>>>()?,
                 );
             }
-            let (reading, mut files) = (Reading::new(table.clone(), Some(plan.clone())), Vec::new());
+            let (reading, mut files) = (Arc::new(Reading::new(table.clone(), Some(plan.clone()))), Vec::new());
+            let read = async |files, mut own| {
+                let (reading, plan, resources) = (reading.clone(), plan.clone(), resources.clone());
+                let read = move || {
+                    read_outputs(
+                        &reading,
+                        files,
+                        &*plan,
+                        &resources,
+                        &mut keeper(&mut own, &resources, CHUNKS_BYTES_MAX),
+                    )?;
+                    Result::Ok(own)
+                };
+                self.cpu.heavy(read).await
+            };
             for (window, rows) in self.not_ruled_out(&plan, &table, inputs.get(&table.name)).await? {
                 let (page, is_provisional) = match rows {
                     Rows::Live(made) => {
@@ -120,12 +151,8 @@ impl Node {
                     Rows::Kept { id, is_provisional } => (self.page_of_keys(id, &keys).await?, is_provisional),
                 };
                 match page {
-                    Page::Chunks(stored) => stored.into_iter().try_for_each(keeper(own, &resources))?,
-                    Page::Output(_, text, ..) if (text_bytes += text.len(), text_bytes).1 > TEXT_BYTES_MAX => {
-                        return Err(Error::invalid(format!(
-                            "it would read over {} MiB of results on one box",
-                            TEXT_BYTES_MAX >> 20
-                        )));
+                    Page::Chunks(stored) => {
+                        stored.into_iter().try_for_each(keeper(own, &resources, CHUNKS_BYTES_MAX))?
                     }
                     Page::Output(format, text, shares, _) => {
                         let result =
@@ -133,20 +160,21 @@ impl Node {
                         files.push(Output { result, format, text, shares });
                     }
                 }
+                if files.iter().map(|it| it.text.len()).sum::<usize>() >= TEXT_BYTES_MAX {
+                    *own = read(take(&mut files), take(own)).await?;
+                }
             }
-            results.push((reading, files));
+            *own = read(files, take(own)).await?;
         }
 
-        let run = self.cpu.heavy(move || {
-            for (reading, files) in results {
-                let mut keep = keeper(chunks.entry(Source::Table(reading.table.name.clone())).or_default(), &resources);
-                read_outputs(&reading, files, &*plan, &resources, &mut keep)?;
-            }
+        let run = move || {
             let mut answer = Vec::new();
-            let conflicting_rows = run_alone(&*plan, chunks, &resources, &mut keeper(&mut answer, &resources))?;
+            let mut keep = keeper(&mut answer, &resources, FIGURES_BYTES_MAX as usize);
+            let conflicting_rows = run_alone(&*plan, chunks, &resources, CHUNKS_BYTES_MAX, &mut keep)?;
+            drop(keep);
             Ok((answer, conflicting_rows))
-        });
-        timeout(RUN_TIME_MAX, run).await.map_err(|_| Error::invalid("it takes too long for one box"))?
+        };
+        self.cpu.heavy(run).await
     }
 
     /// Leaves out the results that the query rules out by their windows.

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use xorcast_catalog::{Job, State, schedule_behind, window_after};
+use xorcast_live::lacking_below;
 use xorcast_model::{Grid, NodeId, Window};
 use xorcast_warn::{Past, Terms, growing_windows};
 
-use super::pinned::job_of;
 use super::statements::chain;
 
 pub(super) struct Backlog<'a> {
@@ -35,7 +35,7 @@ impl<'a> Backlog<'a> {
         let (read, step_s) = (&reader.pin.results[table].read, i64::from(self.window_s));
         let lacking_in = |window| {
             let revision = read[read.binary_search_by(|it| Window::cmp(&window, &it.0)).ok()?].1;
-            Some(job_of(self.state, self.name, window, revision)?.pin.gaps.missing_boxes)
+            Some(lacking_below(self.state, self.state.revisions(self.name, window).find(|it| it.revision == revision)?))
         };
         let mut next_began = self.began(own);
         let past = |window| {
@@ -46,7 +46,7 @@ impl<'a> Backlog<'a> {
             };
             let mut jobs = self.state.revisions(self.name, window).filter(|it| it.output().is_some());
             let then = jobs.find(|it| next_began.is_none_or(|next| it.pin.position < next));
-            let lacked = then.map_or_else(|| self.grid.nodes().collect(), |it| it.pin.gaps.missing_boxes.clone());
+            let lacked = then.map_or_else(|| self.grid.nodes().collect(), |it| lacking_below(self.state, it));
             next_began = self.began(window).into_iter().chain(next_began).min();
             Past { window, lacked, unread, owing }
         };

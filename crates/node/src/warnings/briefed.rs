@@ -9,7 +9,7 @@ use xorcast_model::engine::RESULTS_PREFIX;
 use xorcast_model::{SegmentId, Window};
 use xorcast_warn::{Input, Link, LinkKind, Read, Record, Statement, Statements, Terms};
 
-use super::ground::{Draft, Ground, Grounds, WINDOWS_BEFORE};
+use super::ground::{Draft, Ground, Grounds};
 use crate::live::{Made, Rows};
 use crate::{Error, Node, Result};
 
@@ -47,22 +47,23 @@ pub(super) async fn draft(
             Ground::Live(made) => {
                 let window_s = clerk.schedule(&made.schedule)?.schedule.window_s;
                 let window = window_after(made.figures.label.window, -i64::from(window_s));
-                node.made_live(&made.schedule, Some(window)).await.ok()
+                node.made_for_alert(&made.schedule, window).await.ok()
             }
             _ => None,
         };
         draft.before.insert(ground.name(), before.into_iter().map(Ground::Live).collect());
-        draft.before_cut.insert(ground.name(), last_committed(&briefing, ground.schedule()));
+        draft.before_cut.insert(ground.name(), last_uncut(&briefing, ground.schedule()));
     }
     draft.chain.unread = unread;
     Ok(draft)
 }
 
 /// A box has them only if some schedule looks back on them.
-fn last_committed(briefing: &Briefing, schedule: &str) -> Vec<Ground> {
+fn last_uncut(briefing: &Briefing, schedule: &str) -> Vec<Ground> {
     let table = format!("{RESULTS_PREFIX}{schedule}");
-    let listed = briefing.history.get(&table).into_iter().flat_map(|it| it.listed.iter().rev()).take(WINDOWS_BEFORE);
-    listed.map(|(&window, it)| Ground::Kept(schedule.into(), PageId::new(&table, window, it.edition))).collect()
+    let Some(Shelf { uncut, listed, .. }) = briefing.history.get(&table) else { return Vec::new() };
+    let kept = |&window| Some(Ground::Kept(schedule.into(), PageId::new(&table, window, listed.get(&window)?.edition)));
+    uncut.iter().filter_map(kept).collect()
 }
 
 impl PageSegments {

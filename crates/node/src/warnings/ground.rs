@@ -17,8 +17,6 @@ use crate::{Error, Node, Result};
 
 /// From one result to another, in all of a chain. Only lookbacks on lookbacks come near it.
 const LINKS_MAX: usize = 200_000;
-/// A key's usual shortfall is taken from so many.
-pub(super) const WINDOWS_BEFORE: usize = 8;
 
 #[derive(Clone)]
 pub(super) enum Ground {

@@ -2,6 +2,7 @@
 //! and what a history knew that a forced recovery has ended. It hands that to whichever box judges, until the log has it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,7 +10,7 @@ use futures::StreamExt;
 use minicbor::{Decode, Encode};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout};
-use xorcast_catalog::WARNINGS;
+use xorcast_catalog::{Leadership, Position, WARNINGS, was_recovered_between};
 use xorcast_log::record::{self, Content};
 use xorcast_model::{Digest, cbor};
 use xorcast_net::Class;
@@ -24,6 +25,8 @@ const TRANSFER_WAIT_MAX: Duration = Duration::from_secs(20);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(10);
 /// A box that judges an island may have begun anew unnoticed.
 const REMINDER_INTERVAL: Duration = Duration::from_secs(60);
+/// A new leader settles, and a box tries again, in less. One whose board finds no room must not stop every backup.
+const HAND_IN_WAIT_MAX: Duration = Duration::from_secs(30);
 const BOARDS_AT_ONCE: usize = 16;
 const MERGED_REMEMBERED_MAX: usize = 4_096;
 
@@ -38,6 +41,9 @@ enum Call {
     Offer(#[n(0)] Digest),
     #[n(2)]
     HandIn(#[cbor(n(0), with = "cbor::shared")] Bytes),
+    /// From the leader, with the log's position: whether the box has anything left to hand in.
+    #[n(3)]
+    Owes(#[n(0)] Position),
 }
 
 #[derive(Encode, Decode)]
@@ -52,6 +58,8 @@ enum Answer {
     Merged,
     #[n(3)]
     Logged,
+    #[n(4)]
+    Owing,
 }
 
 /// This box's copy, as a sealed board.
@@ -59,6 +67,8 @@ enum Answer {
 pub(super) struct Kept {
     sealed: watch::Sender<Option<Bytes>>,
     merging: Mutex<()>,
+    /// The boards of all histories before this position's are merged in.
+    saved_before: AtomicU64,
 }
 
 /// The boards that are handed to the box that judges.
@@ -75,10 +85,15 @@ impl Kept {
     }
 
     pub async fn merge(&self, node: &Node, other: Bytes) {
+        self.merge_and(node, Some(other), |_| ()).await;
+    }
+
+    async fn merge_and(&self, node: &Node, other: Option<Bytes>, then: fn(&mut Board)) {
         let (_turn, own) = (self.merging.lock().await, self.sealed());
         let merge = move || {
-            let mut board = Board::open(Some(&other));
+            let mut board = Board::open(other.as_deref());
             board.merge(Board::open(own.as_deref()));
+            then(&mut board);
             (!board.levels.is_empty()).then(|| Bytes::from(board.seal())).filter(|it| Some(it) != own.as_ref())
         };
         if let Some(sealed) = node.cpu.brief(merge).await {
@@ -130,6 +145,7 @@ pub(super) fn start(node: &Node) {
                     node.watches.kept.merge(&node, sealed).await;
                     Answer::Later
                 }
+                (Ok(Call::Owes(position)), _) if owes(&node, position) => Answer::Owing,
                 _ => Answer::Later,
             };
             cbor::encode(&answer)
@@ -156,11 +172,41 @@ pub(super) async fn spread(node: &Node) {
     }
 }
 
+/// Returns once the log has what the boxes in reach have kept, after a cut or a forced recovery.
+pub(crate) async fn until_handed_in(node: &Node, lead: &Leadership) {
+    let (call, mut boxes) = (Call::Owes(lead.state(|it| it.position())), Vec::from_iter(node.link.grid().nodes()));
+    let wait = async {
+        while !boxes.is_empty() {
+            boxes.retain(|&it| node.link.is_up(it));
+            let replies = node.link.multicall_by_segment(&boxes, KEPT_WARNINGS, Class::Plain, cbor::encode(&call));
+            let replies: Vec<_> =
+                replies.take_until(sleep(RETRY_DELAY_MAX.mul_f64(node.link.slowness()))).collect().await;
+            let is_owing = |reply: &Bytes| matches!(cbor::decode(reply), Ok(Answer::Owing));
+            boxes = replies.into_iter().filter(|it| it.1.as_ref().is_ok_and(is_owing)).map(|it| it.0).collect();
+            if !boxes.is_empty() {
+                sleep(LOOK_INTERVAL).await;
+            }
+        }
+    };
+    if timeout(HAND_IN_WAIT_MAX.mul_f64(node.link.slowness()), wait).await.is_err() {
+        tracing::warn!(?boxes, "a backup lacks the warnings that these boxes have yet to hand in");
+    }
+}
+
+/// A box that has yet to hear of a forced recovery has the lost history's board only in its briefing.
+fn owes(node: &Node, position: Position) -> bool {
+    let kept = &node.watches.kept;
+    let saved_before = kept.saved_before.load(Ordering::Acquire);
+    let has_board = node.live.briefing().settings.contains_key(WARNINGS);
+    was_recovered_between(saved_before, if has_board { position } else { node.live.briefed_at() })
+        || kept.sealed().is_some()
+}
+
 async fn save_lost_histories(node: &Node) {
     loop {
-        if let Some(board) = node.live.until_history_is_lost().await.settings.get(WARNINGS) {
-            node.watches.kept.merge(node, board.value.clone().into()).await;
-        }
+        node.watches.kept.saved_before.store(node.live.briefed_at(), Ordering::Release);
+        let board = node.live.until_history_is_lost().await.settings.get(WARNINGS).map(|it| it.value.clone().into());
+        node.watches.kept.merge_and(node, board, Board::orphan).await;
     }
 }
 
@@ -204,7 +250,7 @@ async fn hand_in(node: &Node) {
                 delay
             }
             Some(Answer::Merged) => REMINDER_INTERVAL,
-            Some(Answer::Later) | None => delay,
+            Some(Answer::Later | Answer::Owing) | None => delay,
         };
         let end = Instant::now() + pause;
         while Instant::now() < end && judge() == asked {

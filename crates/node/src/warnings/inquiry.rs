@@ -7,6 +7,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use xorcast_catalog::{COUNTED_BYTES_MAX, Leadership, RankedSchedule, results_definition, schedule_behind};
+use xorcast_model::SegmentId;
 use xorcast_model::engine::OutputFormat;
 use xorcast_warn::{Columns, Finding, Judgement, Ledger, Sight, Statements, Tally, Terms, judge};
 
@@ -76,7 +77,8 @@ impl<'a> Inquiry<'a> {
             }
             (top, Some(lead)) => {
                 let (grid, terms, statements) = (self.node.link.grid(), terms.clone(), statements.clone());
-                lead.study(move |state| pinned::draft(state, &grid, &terms, &statements, top)).await?
+                let dark = self.node.dark_segments().into_iter().map(SegmentId).collect();
+                lead.study(move |state| pinned::draft((state, &grid, &dark), &terms, &statements, top)).await?
             }
             (_, None) => return Err(Error::invalid("an island judges only live results")),
         };

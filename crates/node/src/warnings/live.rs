@@ -32,7 +32,7 @@ pub(super) async fn follow(node: &Node, post: Post<'_>) {
         if window < schedule.from {
             continue;
         }
-        let made = node.made_live(&post.of.name, Some(window)).await.map_err(|error| error.to_string());
+        let made = node.made_for_alert(&post.of.name, window).await.map_err(|error| error.to_string());
         let gist = Some(made.as_ref().map(|it| it.figures.label.id.clone()).map_err(String::clone));
         if std::mem::replace(&mut judged, gist) == judged {
             continue;

@@ -30,6 +30,7 @@ mod statements;
 mod visits;
 mod watch;
 
+pub(crate) use self::handover::until_handed_in;
 pub(crate) use self::options::{alert_of, options_of};
 pub(crate) use self::watch::Watches;
 use crate::Node;

@@ -4,57 +4,67 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use xorcast_catalog::{Job, PinnedResults, State, schedule_behind, window_after};
+use xorcast_live::{WINDOWS_BEFORE, feeding_segments, lacking_boxes, last_uncut};
 use xorcast_model::{Grid, NodeId, SegmentId, Window};
 use xorcast_warn::{Input, Link, LinkKind, Read, Record, Statement, Statements, Terms};
 
 use super::backlog::Backlog;
-use super::ground::{Draft, Ground, Grounds, WINDOWS_BEFORE};
+use super::ground::{Draft, Ground, Grounds};
 use crate::{Error, Result};
-
-/// A cut that has lasted longer excuses no key. That is ten days of quarter hours.
-const CUT_WINDOWS_MAX: i64 = 1_000;
 
 struct Clerk<'a> {
     state: &'a State,
     grid: &'a Grid,
     terms: &'a Terms,
     statements: &'a Statements,
-    /// The newest results that count by the key and are provisional. Each comes with whether readings of its own tables may
-    /// merely be late, or `None` if it reads only results.
-    provisional: Vec<(Ground, Option<bool>)>,
+    /// No box of these is up.
+    dark: &'a BTreeSet<SegmentId>,
+    /// The newest results that count by the key. Each comes with whether readings of its own tables may merely be late, or
+    /// `None` if that depends on the results that it reads.
+    counting: Vec<(Ground, Option<bool>)>,
     has_late_readings: bool,
     unread: BTreeSet<SegmentId>,
-    /// The newest jobs that lack some of those.
-    cut_jobs: Vec<Job>,
+    partly_read: BTreeSet<SegmentId>,
 }
 
-pub(super) fn draft(state: &State, grid: &Grid, terms: &Terms, statements: &Statements, top: Ground) -> Result<Draft> {
-    let (provisional, unread, cut_jobs) = Default::default();
-    let mut clerk = Clerk { state, grid, terms, statements, provisional, has_late_readings: false, unread, cut_jobs };
+pub(super) fn draft(
+    (state, grid, dark): (&State, &Grid, &BTreeSet<SegmentId>),
+    terms: &Terms,
+    statements: &Statements,
+    top: Ground,
+) -> Result<Draft> {
+    let (counting, unread, partly_read) = Default::default();
+    let mut clerk =
+        Clerk { state, grid, terms, statements, dark, counting, has_late_readings: false, unread, partly_read };
     let mut draft = Draft::walk(top, statements, |ground, is_newest, behind| clerk.record(ground, is_newest, behind))?;
-    let late = clerk.provisional.iter().filter(|it| it.1.unwrap_or(clerk.has_late_readings));
-    draft.before = late.map(|(ground, _)| (ground.name(), results_before(state, ground, None))).collect();
-    if !clerk.provisional.is_empty() && !clerk.cut_jobs.is_empty() {
-        let began = clerk.cut_jobs.iter().map(|it| clerk.start_of_cut(it)).min().flatten();
-        let before_cut = |(it, _): &(Ground, _)| Some((it.name(), results_before(state, it, Some(began?))));
-        draft.before_cut = clerk.provisional.iter().filter_map(before_cut).collect();
+    let late = clerk.counting.iter().filter(|it| it.1.unwrap_or(clerk.has_late_readings));
+    draft.before = late.map(|(ground, _)| (ground.name(), results(state, ground, last_before))).collect();
+    if !clerk.unread.is_empty() {
+        let uncut = |it| results(state, it, |state, name, own| last_uncut(state, grid, name, own));
+        draft.before_cut = clerk.counting.iter().map(|(it, _)| (it.name(), uncut(it))).collect();
     }
-    draft.chain.unread = clerk.unread;
+    (draft.chain.unread, draft.chain.partly_read) = (clerk.unread, clerk.partly_read);
     Ok(draft)
 }
 
 /// Without what has happened to its input since.
-pub(super) fn job_of(state: &State, name: &str, window: Window, revision: u32) -> Option<Job> {
+fn job_of(state: &State, name: &str, window: Window, revision: u32) -> Option<Job> {
     Some(state.revisions(name, window).find(|it| it.revision == revision)?.into_owned())
 }
 
-/// Those of its schedule that ended before `end`, or else before its own window.
-fn results_before(state: &State, ground: &Ground, end: Option<Window>) -> Vec<Ground> {
+/// Those of its schedule, in the windows that `pick` gives for its name and window.
+fn results(state: &State, ground: &Ground, pick: impl Fn(&State, &str, Window) -> Vec<Window>) -> Vec<Ground> {
     let Ground::Committed(name, own, _) = ground else { return Vec::new() };
-    let window_s = state.schedule(name).map_or(1, |it| it.schedule.window_s);
-    let end = end.map_or(*own, |it| Window::containing(it.start_unix_s, window_s));
     let result = |window| Some(Ground::Committed(name.clone(), window, state.result(name, window)?.revision));
-    (1..=WINDOWS_BEFORE as i64).filter_map(|back| result(window_after(end, -back * i64::from(window_s)))).collect()
+    pick(state, name, *own).into_iter().filter_map(result).collect()
+}
+
+/// The windows just before `end`, but for those whose results are void.
+fn last_before(state: &State, name: &str, end: Window) -> Vec<Window> {
+    let window_s = state.schedule(name).map_or(1, |it| i64::from(it.schedule.window_s));
+    let back = |count: usize| window_after(end, -(count as i64) * window_s);
+    let void = state.void_results(name, &(back(WINDOWS_BEFORE)..end));
+    (1..=WINDOWS_BEFORE).map(back).filter(|it| !void.contains(it)).collect()
 }
 
 impl Clerk<'_> {
@@ -93,11 +103,15 @@ impl Clerk<'_> {
         let unconfirmed = unconfirmed.map(|table| {
             format!("reads table {table:?}, which may have lost changes: repeat them, and run `xorcast confirm --table {table}`")
         });
-        if is_newest && job.is_provisional() {
-            let is_late = (!pin.reads.is_empty()).then(|| self.note_lacking_boxes(&job, &own) || since.later_rows > 0);
-            self.has_late_readings |= is_late == Some(true);
+        if is_newest {
+            let may_lack = job.is_provisional();
+            let is_late =
+                may_lack && !pin.reads.is_empty() && (self.note_lacking_boxes(&job, &own) || since.later_rows > 0);
+            self.has_late_readings |= is_late;
+            self.note_dark_segments(&job, &own);
             let counts = statement.is_some_and(Statement::counts_by_key) && self.terms.missing_max > 0.0;
-            self.provisional.extend(counts.then(|| (ground.clone(), is_late)));
+            let is_settled = is_late || !may_lack || pin.results.is_empty();
+            self.counting.extend(counts.then(|| (ground.clone(), is_settled.then_some(is_late))));
         }
         Ok(Record {
             schedule: name.clone(),
@@ -140,6 +154,18 @@ impl Clerk<'_> {
         short.fold([false; 2], |[inside, outside], it| [inside || own.contains(&it), outside || !own.contains(&it)])
     }
 
+    /// Receipts need not show a cut: one source may stand for many segments, and an operator may have given its windows up.
+    fn note_dark_segments(&mut self, job: &Job, own: &Range<Window>) {
+        if self.dark.is_empty() {
+            return;
+        }
+        let cut = self.dark & &feeding_segments(self.state, job, own.end.start_unix_s - own.start.start_unix_s);
+        let heard = job.pin.reads.keys().flat_map(|table| self.state.input().boxes_with_files(table, own.clone()));
+        let heard = heard.filter_map(|it| self.grid.segment_of(it)).filter(|it| !job.pin.gaps.left_out.contains(it));
+        self.partly_read.extend(heard.filter(|it| cut.contains(it)));
+        self.unread.extend(cut);
+    }
+
     /// Notes the segments that a job could not read, and says whether any box that it lacks may merely be late. One that has
     /// delivered nothing in this window or the last is not.
     fn note_lacking_boxes(&mut self, job: &Job, own: &Range<Window>) -> bool {
@@ -148,11 +174,7 @@ impl Clerk<'_> {
         let heard = [own, &before].map(|span| {
             BTreeSet::from_iter(job.pin.reads.keys().flat_map(|table| input.boxes_with_files(table, span.clone())))
         });
-        let is_idle = |node| {
-            let mut sources = gaps.shortfalls.iter().flat_map(|it| &it.sources);
-            sources.any(|it| it.1.via == Some(node)) && !self.owing(job).any(|it| it.2 == Some(node))
-        };
-        let lacking = Vec::from_iter(gaps.missing_boxes.iter().copied().filter(|&it| !is_idle(it)));
+        let lacking = Vec::from_iter(lacking_boxes(self.state, job));
         let segments =
             |boxes: &BTreeSet<_>| BTreeSet::from_iter(boxes.iter().filter_map(|&it| self.grid.segment_of(it)));
         let read = &segments(&heard[0]) & &segments(&heard[1]);
@@ -161,25 +183,8 @@ impl Clerk<'_> {
             || gaps.leaves_out_files()
             || !gaps.sourceless.is_empty();
         let unread = lacking.iter().filter_map(|&it| self.grid.segment_of(it)).filter(|it| !read.contains(it));
-        let unread = BTreeSet::from_iter(unread.chain(gaps.left_out.iter().copied()));
-        self.cut_jobs.extend((!unread.is_empty()).then(|| job.clone()));
-        self.unread.extend(unread);
+        self.unread.extend(unread.chain(gaps.left_out.iter().copied()));
         is_late
-    }
-
-    /// The end of the last result of a job's schedule that had, of each unread segment, something which this job lacks.
-    fn start_of_cut(&self, job: &Job) -> Option<Window> {
-        let ((name, own), now) = (job.slot()?, &job.pin.gaps);
-        let window_s = i64::from(self.state.schedule(name)?.schedule.window_s);
-        let lacks_segment = |then: &Job, segment: SegmentId| {
-            let is_there = |it: &&NodeId| self.grid.segment_of(**it) == Some(segment);
-            let mut boxes = now.missing_boxes.iter().filter(is_there).peekable();
-            then.pin.gaps.left_out.contains(&segment)
-                || (boxes.peek().is_some() && boxes.all(|it| then.pin.gaps.missing_boxes.contains(it)))
-        };
-        let has_all = |then: &Job| self.unread.iter().all(|&it| !lacks_segment(then, it));
-        let mut ends = (0..CUT_WINDOWS_MAX).map(|back| window_after(own, -back * window_s));
-        ends.find(|&end| self.state.result(name, window_after(end, -window_s)).is_some_and(|it| has_all(&it)))
     }
 }
 

@@ -86,13 +86,22 @@ impl Node {
         Err(Error::invalid(format!("alert {alert:?} must be told when a warning may be cleared: {advice}")))
     }
 
-    /// Those that an earlier release has set.
+    /// Those that an earlier release has set, and those that have outgrown an island.
     pub(crate) async fn unstated_alerts(&self, all: &[RankedSchedule]) -> Result<Vec<api::UnprovedSchedule>> {
         let describe = |(schedule, Omission { advice, holds_all, .. })| {
             let effect = if holds_all { "clears no warning" } else { "may hold a warning for long" };
             api::UnprovedSchedule { schedule, reason: format!("it {effect}, since {advice}") }
         };
-        Ok(self.omissions(all).await?.into_iter().map(describe).collect())
+        let history = &self.live.briefing().history;
+        let alerts = all.iter().filter(|it| it.schedule.alert.is_some());
+        let stopping = alerts.filter_map(|it| {
+            let reason = xorcast_live::excess(it, all, history)?;
+            Some(api::UnprovedSchedule {
+                schedule: it.name.clone(),
+                reason: format!("it stops on an island: {reason}"),
+            })
+        });
+        Ok(self.omissions(all).await?.into_iter().map(describe).chain(stopping).collect())
     }
 
     /// Each with its alert.

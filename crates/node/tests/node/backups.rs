@@ -37,6 +37,10 @@ impl Store for Files {
         Ok(self.0.lock().contains_key(name))
     }
 
+    async fn list(&self, folder: &str) -> Result<BTreeSet<String>> {
+        Ok(self.0.lock().keys().filter_map(|it| Some(it.strip_prefix(folder)?.strip_prefix('/')?.to_owned())).collect())
+    }
+
     async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
         self.0.lock().insert(name.to_owned(), bytes);
         Ok(())
@@ -247,6 +251,38 @@ async fn a_slow_backup_does_not_hide_one_that_began_later() {
         take(&files, &site.operator(stall), WITH_INPUT).await.unwrap().point
     };
     let (_, newer) = tokio::join!(take_after(Duration::ZERO, 2 * MINUTE), take_after(MINUTE, Duration::ZERO));
+    assert_eq!(site.replaced(&files, Duration::ZERO).await.1.point, newer);
+}
+
+/// Its write of `latest` hangs on its way.
+struct SlowToName<'a>(&'a Files);
+
+impl Store for SlowToName<'_> {
+    async fn get(&self, name: &str) -> Result<Option<Bytes>> {
+        self.0.get(name).await
+    }
+
+    async fn has(&self, name: &str) -> Result<bool> {
+        self.0.has(name).await
+    }
+
+    async fn list(&self, folder: &str) -> Result<BTreeSet<String>> {
+        self.0.list(folder).await
+    }
+
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+        sleep(2 * MINUTE * u32::from(name == "latest")).await;
+        self.0.put(name, bytes).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_is_slow_to_name_its_point_does_not_hide_a_later_one() {
+    let (site, files) = (Site::in_service().await, Files::default());
+    let (slow, operator) = (SlowToName(&files), site.operator(Duration::ZERO));
+    let later = async { (sleep(MINUTE).await, take(&files, &operator, WITH_INPUT).await.unwrap().point).1 };
+    let (first, newer) = tokio::join!(take(&slow, &operator, WITH_INPUT), later);
+    assert_ne!(first.unwrap().point, newer);
     assert_eq!(site.replaced(&files, Duration::ZERO).await.1.point, newer);
 }
 

@@ -41,6 +41,33 @@ fn a_dismissed_warning_waits_for_a_later_window_and_a_removed_alert_ends_all() {
 }
 
 #[test]
+fn the_warnings_of_an_alert_that_a_recovery_has_lost_stay_until_it_is_set_again() {
+    for is_broker in [false, true] {
+        let (mut judge, mut receiver) =
+            (judge_at(Place::default(), 1, [Load::Over; 3]), Receiver { is_broker, ..Receiver::default() });
+        let mut firing = |judge: &Judge| {
+            receiver.visit(judge, &mut Sender::default());
+            KEYS.map(|key| receiver.firing(&topic(key)))
+        };
+        assert_eq!(firing(&judge), [1; 3]);
+        judge.0.board.orphan();
+        judge.0.sentries.clear();
+        judge.look(2, None);
+        assert_eq!(firing(&judge), [1; 3]);
+        assert!(judge.0.doubt(&topic(KEYS[0])).unwrap().contains("set that again"));
+        judge.0.sentries.insert("x".into(), Sentry::new(Terms { defined_unix_ms: 9, ..terms() }, window(2)));
+        let mut new = finding(3, 1, [Load::Over, Load::Short, Load::Fine]);
+        new.version.defined_unix_ms = 9;
+        judge.look(3, Some(new));
+        assert_eq!(firing(&judge), [1, 1, 0]);
+        judge.0.sentries.clear();
+        judge.look(4, None);
+        assert_eq!(firing(&judge), [0; 3]);
+        assert_eq!(receiver.raised[&topic(KEYS[0])], 1);
+    }
+}
+
+#[test]
 fn an_alert_behind_an_empty_forecast_goes_stale() {
     let mut judge = Judge::new(&Board::default(), 0, Place::default());
     for index in 1..=2 {

@@ -263,14 +263,29 @@ fn a_new_leader_knows_which_keys_fired_without_the_segment_that_is_out_of_reach(
     assert_eq!(keys_on(&next.0.board), [true, false, true]);
 }
 
-/// It lacks as much as before the cut, since as many meters have come back as the island has.
+/// It lacks as much as before the cut, since as many meters have come back as the other side has.
 #[test]
-fn known_issue_a_key_whose_loss_by_a_cut_is_made_up_for_ends_the_other_sides_warning() {
-    let (away, mut receiver) = (SegmentId(2), Receiver::default());
-    let mut grid = Judge::new(&Board::default(), 0, without(away));
-    grid.look(1, Some(finding_during(&[away], 1, 1, [Load::Over; 3])));
-    grid.look(2, Some(finding_during(&[away], 2, 1, [Load::NearlyWhole; 3])));
-    receiver.visit(&judge_at(island_of(away), 2, [Load::Over; 3]), &mut Sender::default());
-    receiver.visit(&grid, &mut Sender::default());
-    assert_eq!((receiver.raised[&topic(KEYS[0])], receiver.firing(&topic(KEYS[0]))), (1, 0));
+fn a_key_whose_loss_by_a_cut_is_made_up_for_ends_no_warning_of_the_other_side() {
+    let (away, key) = (SegmentId(2), topic(KEYS[0]));
+    let sides = [(without(away), 1), (island_of(away), 0)];
+    for case in 0..16 {
+        let [is_broker, is_swapped, is_first, has_other] = [1, 2, 4, 8].map(|it| case & it != 0);
+        let [(own, revision), (other, others_revision)] = [is_swapped, !is_swapped].map(|it| &sides[usize::from(it)]);
+        let mut receiver = Receiver { is_broker, ..Receiver::default() };
+        let [mut own, mut other] = [own, other].map(|it| Judge::new(&Board::default(), 0, it.clone()));
+        for index in 1..6 {
+            let load = if index == 1 { Load::Over } else { Load::NearlyWhole };
+            own.look(index, Some(finding_during(&[away], index, *revision, [load; 3])));
+            let mut firing = finding(index, *others_revision, [Load::Over; 3]);
+            firing.version.gathered_unix_ms *= 1_000;
+            other.look(index, Some(firing));
+            for is_own in [is_first, !is_first].into_iter().filter(|&it| it || has_other) {
+                receiver.visit(if is_own { &own } else { &other }, &mut Sender::default());
+                assert_eq!(receiver.firing(&key), usize::from(has_other || index < 3), "{case} at {index}");
+            }
+        }
+        assert_eq!((receiver.raised[&key], keys_on(&own.0.board)[0]), (1, false));
+        own.0.board.merge(other.0.board);
+        assert!(keys_on(&own.0.board)[0]);
+    }
 }

@@ -92,3 +92,25 @@ fn what_a_lost_history_told_a_receiver_is_overruled_or_taken_up() {
     assert_eq!(KEYS.map(|key| broker.firing(&topic(key))), [1, 0, 1]);
     assert_eq!(keys_on(&strays), [false, false, true]);
 }
+
+#[test]
+fn a_warning_at_a_receiver_is_taken_up_by_an_alert_that_was_set_again_after_a_restore() {
+    let mut receiver = Receiver::default();
+    receiver.visit(&judge_at(Place::default(), 2, [Load::Over; 3]), &mut Sender::default());
+    receiver.held.values_mut().for_each(|it| it.version.defined_unix_ms -= 1);
+    let mut restored = judge_at(Place::default(), 3, [Load::Absent, Load::Fine, Load::Short]);
+    let strays = receiver.advice(&restored, &mut Sender::default()).strays;
+    restored.0.board.merge(strays);
+    restored.look(3, None);
+    assert_eq!(keys_on(&restored.0.board), [true, false, true]);
+}
+
+#[test]
+fn a_warning_that_an_island_raised_is_taken_up_from_a_receiver_unless_a_segment_is_away() {
+    let (mut receiver, away) = (Receiver::default(), SegmentId(2));
+    receiver.visit(&judge_at(island_of(away), 2, [Load::Over; 3]), &mut Sender::default());
+    for (place, is_taken) in [(without(away), false), (Place::default(), true)] {
+        let strays = receiver.advice(&judge_at(place, 3, [Load::Short; 3]), &mut Sender::default()).strays;
+        assert_eq!(keys_on(&strays), [is_taken; 3]);
+    }
+}

@@ -1,5 +1,6 @@
 //! Where a backup is kept: in a folder, or in a bucket.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder};
 use std::io::ErrorKind::NotFound;
 use std::os::unix::fs::DirBuilderExt;
@@ -8,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use object_store::ObjectStoreExt;
+use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use xorcast_backup::{Error, Result, Store};
@@ -94,6 +95,25 @@ impl Store for Place {
             }
         };
         has.await.map_err(failed(name))
+    }
+
+    async fn list(&self, folder: &str) -> Result<BTreeSet<String>> {
+        let list = async {
+            match self {
+                Self::Folder(path) => match fs::read_dir(path.join(folder)) {
+                    Err(error) if error.kind() == NotFound => Ok(BTreeSet::new()),
+                    entries => entries?.map(|it| Ok(it?.file_name().to_string_lossy().into_owned())).collect(),
+                },
+                Self::Bucket(bucket) => {
+                    let (mut files, mut names) = (bucket.store.list(Some(&bucket.path(folder))), BTreeSet::new());
+                    while let Some(file) = timeout(SILENCE_MAX, files.try_next()).await?? {
+                        names.extend(file.location.filename().map(str::to_owned));
+                    }
+                    Ok(names)
+                }
+            }
+        };
+        list.await.map_err(failed(folder))
     }
 
     async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {

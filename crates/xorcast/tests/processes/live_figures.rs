@@ -84,23 +84,47 @@ fn a_live_forecast_reads_as_far_ahead_as_its_job_does() {
     });
 }
 
-/// The shipped forecast reads that much for about 660 feeders.
+/// The shipped forecast reads that much for about 660 feeders, and gives that much for 1,900.
 #[test]
-fn known_issue_a_chain_whose_history_has_over_64_mib_has_no_live_result() {
+fn a_chain_has_a_live_result_of_over_8_mib_from_a_history_of_over_64() {
     let (site, last) = (Site::new(), Window::containing(Utc::now().timestamp() - 900, 900));
     let starts = Vec::from_iter((0..70).map(|back| last.start_unix_s - 900 * back));
     let rows = starts.iter().map(|&it| DateTime::from_timestamp(it, 0).unwrap().format("%FT%TZ,1\n").to_string());
     site.write("a.csv", &format!("ts,kw\n{}", String::from_iter(rows)));
     site.write("r.sql", "CREATE TABLE r (ts TIMESTAMP, kw INTEGER)");
     site.write("s.sql", "SELECT repeat('x', 1000000 * sum(kw)) AS load FROM r");
-    site.write("f.sql", "SELECT max(length(load)) AS peak FROM results.s");
+    site.write("f.sql", "SELECT load, windows FROM (SELECT load, count(*) OVER () AS windows FROM results.s) LIMIT 9");
     site.ok("cluster up --cluster c --segments 1 --nodes-per-segment 3 --threads 1");
     site.ok("table create --cluster c --schema r.sql");
     site.ok("load --cluster c --table r a.csv");
     site.ok(&format!("schedule set --cluster c --name s --sql s.sql --from {}", Window { start_unix_s: starts[69] }));
     site.ok("schedule set --cluster c --name f --sql f.sql --lookback 86400");
-    eventually("its history is too much", || {
-        let output = site.command("schedule live --cluster c --name f --output out.csv").output().unwrap();
-        String::from_utf8_lossy(&output.stderr).contains("over 64 MiB")
+    eventually("it has read all of its history", || {
+        let mut ask = site.command(&format!("schedule live --cluster c --name f --window {last} --output out.csv"));
+        ask.output().unwrap().status.success() && site.read("out.csv").matches("x,70\n").count() == 9
     });
+}
+
+#[test]
+fn schedule_set_and_doctor_name_an_alert_that_has_outgrown_an_island() {
+    let (site, last) = (Site::new(), Window::containing(Utc::now().timestamp() - 900, 900));
+    site.write(
+        "a.csv",
+        &format!("ts,kw\n{},1\n", DateTime::from_timestamp(last.start_unix_s, 0).unwrap().format("%FT%TZ")),
+    );
+    site.write("r.sql", "CREATE TABLE r (ts TIMESTAMP, kw INTEGER)");
+    site.write("s.sql", "SELECT 'a' AS k, count(*) AS n, 1 AS due, repeat('x', 1100000 * sum(kw)) AS load FROM r");
+    site.write("f.sql", "SELECT k, false AS is_over FROM results.s GROUP BY 1");
+    site.ok("cluster up --cluster c --segments 1 --nodes-per-segment 3 --threads 1");
+    site.ok("table create --cluster c --schema r.sql");
+    site.ok("load --cluster c --table r a.csv");
+    site.ok(&format!("schedule set --cluster c --name s --sql s.sql --from {last} --key k --count n --expected due"));
+    site.ok("schedule result --cluster c --name s --provisional --output out.csv --wait 60");
+    let options = "--lookback 900 --handles-gaps results.s --alert k --when is_over";
+    for command in [&format!("schedule set --cluster c --name f --sql f.sql {options}"), "doctor --cluster c"] {
+        eventually(command, || {
+            let said = String::from_utf8(site.command(command).output().unwrap().stdout).unwrap();
+            said.contains("stops on an island") && said.contains("over 1 MiB")
+        });
+    }
 }

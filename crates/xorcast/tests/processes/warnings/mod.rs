@@ -30,8 +30,12 @@ struct Room {
 
 impl Room {
     fn new(tables: &[&str]) -> Self {
+        Self::on_segments(1, tables)
+    }
+
+    fn on_segments(count: u32, tables: &[&str]) -> Self {
         let it = Self { site: Site::new(), first: Window::containing(chrono::Utc::now().timestamp() - 6 * 3600, 900) };
-        it.site.ok("cluster up --cluster c --nodes-per-segment 3 --threads 1");
+        it.site.ok(&format!("cluster up --cluster c --segments {count} --nodes-per-segment 3 --threads 1"));
         for table in ["r (ts TIMESTAMP, feeder VARCHAR, meter BIGINT, kw BIGINT)"].iter().chain(tables) {
             it.site.write("t.sql", &format!("CREATE TABLE {table}"));
             it.site.ok("table create --cluster c --schema t.sql");
@@ -507,6 +511,98 @@ fn a_result_without_readings_or_without_a_verdict_is_not_new() {
     says("has no readings");
     room.load(1, [FINE; 2]);
     says("neither true nor false");
+}
+
+#[test]
+fn a_window_that_was_missed_holds_no_key_for_a_whole_lookback_on_a_lookback() {
+    let room = room_with_two_collectors();
+    let forecast =
+        "SELECT feeder, arg_max(kw, window_start) AS kw, max(window_start) FILTER (WHERE NOT provisional) AS final
+        FROM results.load WHERE n = due GROUP BY 1";
+    room.set("forecast", forecast, "--lookback 9000 --handles-gaps results.load");
+    room.site.ok(&format!(
+        "schedule backfill --cluster c --name forecast --from {} --to {}",
+        room.first,
+        room.window(1)
+    ));
+    let latest = "SELECT feeder, arg_max(kw, window_start) > 10 AS is_over FROM results.forecast GROUP BY 1";
+    room.alert(latest, "--lookback 9000 --handles-gaps results.forecast");
+    room.push("r", 1, 0, [FINE, &[]]);
+    room.expect(1, &[("b", "")]);
+    for index in 2..=5 {
+        room.push("r", index, 1, [&[], FINE]);
+        room.push("r", index, 0, [FINE, &[]]);
+        // A box counts as late until a result has had all of its window.
+        let whole = format!("SELECT count(*) FROM results.forecast WHERE final = '{}'", room.time(index));
+        let ask = || room.site.command("sql --cluster c --provisional").arg(&whole).output().unwrap().stdout;
+        eventually("the forecast has the window", || ask().ends_with(b"2\n"));
+    }
+    room.expect(5, &[]);
+}
+
+#[test]
+fn a_segment_that_is_dark_is_a_cut_even_if_it_owes_nothing() {
+    let room = Room::on_segments(3, &[]);
+    let leader = room.site.ok_json("status --cluster c --json")["leader"].as_str().unwrap().to_owned();
+    let far = if leader.as_str() < "n006" { 8 } else { 5 };
+    room.push("r", 0, 0, [&[9], FINE]);
+    room.push("r", 0, far, [&[9], &[]]);
+    room.set("load", LOAD, COUNTED);
+    room.alert(OVER_LOAD, "--max-missing 0.5");
+    room.expect(0, &[("a", "")]);
+    room.site.ok(&format!("cluster fault --cluster c isolate {}", far / 3));
+    room.push("r", 1, 0, [&[9], FINE]);
+    room.expect(1, &[("a", "out of reach")]);
+    room.site.ok(&format!("table declare-lost --cluster c --table r --node n00{far}"));
+    room.site
+        .ok(&format!("schedule result --cluster c --name over --window {} --output out.csv --wait 60", room.window(1)));
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    room.expect(1, &[("a", "out of reach")]);
+    room.site.ok(&format!("table stop-feeding --cluster c --table r --node n00{far}"));
+    room.push("r", 2, 0, [&[9], FINE]);
+    room.expect(2, &[]);
+}
+
+#[test]
+fn the_loss_by_an_earlier_cut_is_not_taken_for_usual() {
+    let room = Room::on_segments(2, &[]);
+    for index in 0..=6 {
+        room.push("r", index, 0, [SHORT, FINE]);
+        if index % 6 == 0 {
+            room.push("r", index, 3, [SHORT, &[]]);
+        }
+    }
+    room.set("load", LOAD, COUNTED);
+    room.alert(OVER_LOAD, "--max-missing 0.5");
+    room.push("r", 7, 0, [&[19], FINE]);
+    room.expect(7, &[("a", "")]);
+    for index in 8..=10 {
+        room.push("r", index, 0, [SHORT, FINE]);
+        room.expect(index, &[("a", "lacks")]);
+    }
+}
+
+#[test]
+fn a_dead_collector_is_no_cut_to_an_alert_that_reads_the_weather_too() {
+    let room = Room::on_segments(2, &["weather (ts TIMESTAMP, temp BIGINT)"]);
+    let rows = (48..52).map(|index| format!("{},0\n", room.time(index)));
+    room.site.write("weather.csv", &format!("ts,temp\n{}", String::from_iter(rows)));
+    room.site.ok("load --cluster c --table weather weather.csv");
+    let push = |index, a: Meters, others: &[usize]| {
+        others.iter().for_each(|&node| room.push("r", index, node, [&[], SHORT]));
+        room.push("r", index, 0, [a, &[]]);
+    };
+    push(0, &[19], &[3, 4]);
+    room.set("load", LOAD, COUNTED);
+    let sql = "SELECT feeder, kw + temp > 10 AS is_over FROM results.load LEFT JOIN weather ON ts = window_start + INTERVAL '12 hours'";
+    room.alert(sql, "--max-missing 0.5 --lookback 0 --lookahead 43200 --forecasts --handles-gaps weather");
+    room.expect(0, &[("a", "")]);
+    (1..=3).for_each(|index| push(index, SHORT, &[3]));
+    room.site.ok(&format!(
+        "schedule result --cluster c --name over --window {} --provisional --output out.csv --wait 60",
+        room.window(3)
+    ));
+    eventually("it is cleared", || room.site.ok_json("warning list --cluster c --json")["firing"][0].is_null());
 }
 
 #[test]

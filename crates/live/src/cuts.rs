@@ -1,0 +1,105 @@
+//! Which boxes and segments a result lacks in its own time. The leader's judge of warnings and an island's go by the same.
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use xorcast_catalog::{Job, State, schedule_behind, window_after};
+use xorcast_model::{Grid, NodeId, SegmentId, Window};
+
+/// A key's usual shortfall is taken from so many.
+pub const WINDOWS_BEFORE: usize = 8;
+/// A cut that has lasted longer excuses no key. That is ten days of quarter hours.
+const CUT_WINDOWS_MAX: i64 = 1_000;
+
+/// The last windows before `end` whose results lack no segment and are not void, newest first.
+pub fn last_uncut(state: &State, grid: &Grid, name: &str, end: Window) -> Vec<Window> {
+    let (window_s, mut feeding) = (state.schedule(name).map_or(1, |it| i64::from(it.schedule.window_s)), None);
+    let is_uncut = |&window: &Window| {
+        let Some(job) = state.result(name, window) else { return false };
+        let all = jobs_of_own_time(state, job);
+        let feeding = feeding.get_or_insert_with(|| {
+            BTreeSet::from_iter(all.iter().flat_map(|it| feeding_segments(state, it, window_s)))
+        });
+        !lacks_segment(state, grid, &all, feeding)
+            && state.void_results(name, &(window..window_after(window, 1))).is_empty()
+    };
+    (1..=CUT_WINDOWS_MAX)
+        .map(|back| window_after(end, -back * window_s))
+        .filter(is_uncut)
+        .take(WINDOWS_BEFORE)
+        .collect()
+}
+
+/// Those that have delivered readings for a job's tables, of its own time or not long before, and may deliver more.
+pub fn feeding_segments(state: &State, job: &Job, window_s: i64) -> BTreeSet<SegmentId> {
+    let own = own_time(job);
+    let span = window_after(own.start, -CUT_WINDOWS_MAX * window_s)..own.end;
+    readings_of(job).flat_map(|table| state.input().feeding_segments(table, span.clone())).collect()
+}
+
+fn readings_of(job: &Job) -> impl Iterator<Item = &String> {
+    job.pin.reads.keys().filter(|_| job.pin.forecasts.is_none())
+}
+
+/// A result, and all of its own time that it was made from. Each comes once.
+pub fn jobs_of_own_time<'a>(state: &'a State, job: Cow<'a, Job>) -> Vec<Cow<'a, Job>> {
+    let (mut all, mut ahead, mut seen) = (Vec::new(), vec![job], BTreeSet::new());
+    while let Some(job) = ahead.pop() {
+        let start = own_time(&job).start;
+        for (table, pinned) in &job.pin.results {
+            let name = schedule_behind(table).unwrap_or_default();
+            let new = pinned.read.iter().filter(|&&it| start <= it.0 && seen.insert((name.to_owned(), it)));
+            ahead.extend(new.filter_map(|it| state.revisions(name, it.0).find(|job| job.revision == it.1)));
+        }
+        all.push(job);
+    }
+    all
+}
+
+/// Whether these jobs have all readings of no box on a segment that feeds them or owes them some. One source may stand for
+/// many segments, so files that have come since may be all that shows it.
+fn lacks_segment(state: &State, grid: &Grid, jobs: &[Cow<'_, Job>], feeding: &BTreeSet<SegmentId>) -> bool {
+    let (input, mut read, mut has_expired) = (state.input(), BTreeSet::new(), false);
+    let lacking = BTreeSet::from_iter(jobs.iter().flat_map(|it| lacking_boxes(state, it)));
+    for job in jobs {
+        if !job.pin.gaps.left_out.is_empty() || (readings_of(job).count() > 0 && state.since_pin(job).later_rows > 0) {
+            return true;
+        }
+        for table in job.pin.reads.keys() {
+            let heard = input.boxes_with_files(table, own_time(job));
+            read.extend(heard.difference(&lacking).filter_map(|&it| grid.segment_of(it)));
+            has_expired |= input.window(table, own_time(job).start).is_expired;
+        }
+    }
+    let owing = lacking.into_iter().filter_map(|it| grid.segment_of(it));
+    owing.chain(feeding.iter().copied().filter(|_| !has_expired)).any(|it| !read.contains(&it))
+}
+
+/// Those whose files a job lacks of its own time and its own tables. Its gaps also name what its history lacks, and what the
+/// results that it reads do. A silent box that had no collector is none.
+pub fn lacking_boxes<'a>(state: &'a State, job: &'a Job) -> impl Iterator<Item = NodeId> {
+    let (gaps, own) = (&job.pin.gaps, own_time(job));
+    let is_unsure = gaps.may_have_unlisted_shortfalls() || !gaps.left_out.is_empty();
+    let is_lacking = move |&node: &NodeId| {
+        let all = gaps.shortfalls.iter().flat_map(|it| it.sources.iter().map(move |source| (it, source)));
+        let named = Vec::from_iter(all.filter(|it| it.1.1.via == Some(node)));
+        let mut owed = named.iter().filter(|(of, source)| !state.input().was_denied(&of.table, &source.0));
+        match named.is_empty() {
+            _ if gaps.left_out_files.values().flatten().any(|it| it.node == node) => true,
+            true => is_unsure || job.pin.results.is_empty(),
+            false => owed.any(|it| is_unsure || own.contains(&it.0.window)),
+        }
+    };
+    gaps.missing_boxes.iter().copied().filter(is_lacking)
+}
+
+/// The same, with those of the results of its own time that it was made from.
+pub fn lacking_below(state: &State, job: Cow<'_, Job>) -> BTreeSet<NodeId> {
+    jobs_of_own_time(state, job).iter().flat_map(|it| lacking_boxes(state, it)).collect()
+}
+
+fn own_time(job: &Job) -> Range<Window> {
+    let window = job.windows.last().copied().unwrap_or(Window::EARLIEST);
+    job.pin.own.clone().unwrap_or(window..window_after(window, 1))
+}
