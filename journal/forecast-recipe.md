@@ -64,3 +64,15 @@ The SQL was run from 384 origins with four weeks of history, on ten series of Op
 | **And what recurs at its time of day kept** | 8.55 | 17.85 | 28.71 | 33.44 | 31.09 | 1.33% | not run |
 
 The rise at 15 minutes is one standard error. The wrong guess was that ranges would be enough: the forecast then ran to their edge and stayed there. A long dip that is not near 0 still does that.
+
+## Half the work
+
+A reference run of 100 generated feeders with four weeks took 17.7 CPU-seconds. Its profile was flat: a fifth for the fits, a fifth for four moving means, and most of the rest for sorting and copying eight rows for each quarter.
+
+| Change | CPU-seconds |
+|---|---|
+| The fits as a `GROUP BY`, which carries the coming quarters along in a list | 14.2 |
+| And the moving means over a `RANGE` of times, for which there is a fast operator, with the sines worked out once for each quarter | 9.4 |
+
+The second run also has the new median of `dropped_kw`. The forecasts and bounds had the same bytes as before, so the errors above stand.
+The window function had once been chosen to save stages. The list saves them too.

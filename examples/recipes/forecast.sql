@@ -30,13 +30,14 @@ seen AS (
          lag(kw, 2) OVER same_time AS day_before,
          -- Weekends, which are days 2 and 3 of each week since 1970, are apart from working days.
          avg(kw) OVER (PARTITION BY feeder_id, n % 96, n // 96 % 7 IN (2, 3) ORDER BY n ROWS BETWEEN 5 PRECEDING AND 1 PRECEDING) AS usual,
-         avg(kw) OVER (PARTITION BY feeder_id ORDER BY n RANGE 1 PRECEDING) AS half_hour,
-         avg(kw) OVER (PARTITION BY feeder_id ORDER BY n RANGE 3 PRECEDING) AS one_hour,
-         avg(kw) OVER (PARTITION BY feeder_id ORDER BY n RANGE 15 PRECEDING) AS four_hours,
-         avg(kw) OVER (PARTITION BY feeder_id ORDER BY n RANGE 95 PRECEDING) AS one_day,
+         avg(kw) OVER (PARTITION BY feeder_id ORDER BY tick RANGE INTERVAL '1 second' PRECEDING) AS half_hour,
+         avg(kw) OVER (PARTITION BY feeder_id ORDER BY tick RANGE INTERVAL '3 seconds' PRECEDING) AS one_hour,
+         avg(kw) OVER (PARTITION BY feeder_id ORDER BY tick RANGE INTERVAL '15 seconds' PRECEDING) AS four_hours,
+         avg(kw) OVER (PARTITION BY feeder_id ORDER BY tick RANGE INTERVAL '95 seconds' PRECEDING) AS one_day,
          max(n) FILTER (WHERE kw IS NOT NULL) OVER (PARTITION BY feeder_id) AS newest,
-         n % 96 * pi() / 48 AS angle
-  FROM quarters
+         sin(angle) AS sin1, cos(angle) AS cos1, sin(2 * angle) AS sin2, cos(2 * angle) AS cos2, sin(3 * angle) AS sin3, cos(3 * angle) AS cos3
+  -- A RANGE of times is much faster than one of numbers, so each quarter gets a second.
+  FROM (SELECT *, n % 96 * pi() / 48 AS angle, TIMESTAMP '1970-01-01' + n * INTERVAL '1 second' AS tick FROM quarters)
   WINDOW same_time AS (PARTITION BY feeder_id, n % 96 ORDER BY n)),
 bands (shortest, longest) AS (VALUES (1, 1), (2, 2), (3, 5), (6, 11), (12, 23), (24, 47), (48, 83), (84, 96)),
 -- A past quarter is an example for every band, from some lead time in it. A future one is forecast from the newest load.
@@ -46,28 +47,37 @@ targets AS (
   FROM seen, bands
   WHERE kw IS NOT NULL OR least(coalesce(n - newest, 96), 96) BETWEEN shortest AND longest),
 cases AS (
-  SELECT t.feeder_id, t.n, t.band, t.kw, t.usual, t.yesterday, t.n - t.origin <= 192 AS is_recent,
+  SELECT t.feeder_id, t.n, t.band, t.kw, t.usual, t.n - t.origin <= 192 AS is_recent,
+         t.kw + t.yesterday + o.yesterday IS NOT NULL AS is_example, o.one_day,
          [t.yesterday, coalesce(t.day_before, t.yesterday), coalesce(t.usual, t.yesterday),
           o.kw, 2 * o.half_hour - o.kw, o.one_hour, o.four_hours, o.one_day, o.yesterday, coalesce(o.usual, o.yesterday),
-          sin(t.angle), cos(t.angle), sin(2 * t.angle), cos(2 * t.angle), sin(3 * t.angle), cos(3 * t.angle)] AS inputs
+          t.sin1, t.cos1, t.sin2, t.cos2, t.sin3, t.cos3] AS inputs
   FROM targets t LEFT JOIN seen o ON o.feeder_id = t.feeder_id AND o.n = t.origin),
-examples AS (SELECT *, kw + inputs[1] + inputs[9] IS NOT NULL AS is_example FROM cases),
 fits AS (
-  SELECT *, regr_ridge(kw, inputs, 0.002) OVER own AS fit, count(*) FILTER (WHERE is_example) OVER own AS examples,
-         min(kw) OVER own AS least_kw, max(kw) OVER own AS most_kw,
-         min(inputs[8]) FILTER (WHERE is_example) OVER own AS least_day, max(inputs[8]) FILTER (WHERE is_example) OVER own AS most_day
-  FROM examples WINDOW own AS (PARTITION BY feeder_id, band)),
+  SELECT feeder_id, regr_ridge(kw, inputs, 0.002) AS fit, count(*) FILTER (WHERE is_example) AS examples,
+         min(kw) AS least_kw, max(kw) AS most_kw,
+         min(one_day) FILTER (WHERE is_example) AS least_day, max(one_day) FILTER (WHERE is_example) AS most_day,
+         array_agg({'n': n, 'usual': usual, 'is_recent': is_recent, 'inputs': inputs}) FILTER (WHERE kw IS NULL) AS coming
+  FROM cases GROUP BY feeder_id, band),
 -- A day's mean varies little, so it may have a large weight. A fit is used only within the range of its examples.
 ranged AS (
-  SELECT *, fit.intercept + inner_product(fit.weights, inputs)
-            + fit.weights[8] * (least(greatest(inputs[8], least_day), most_day) - inputs[8]) AS fit_kw
-  FROM fits WHERE kw IS NULL),
+  SELECT *, fit.intercept + inner_product(fit.weights, c.inputs)
+            + fit.weights[8] * (least(greatest(c.inputs[8], least_day), most_day) - c.inputs[8]) AS fit_kw
+  FROM (SELECT feeder_id, fit, examples, least_kw, most_kw, least_day, most_day, unnest(coming) AS c FROM fits)),
 -- With less than two days of examples, a fit would know too little of its own error.
 fitted AS (
-  SELECT feeder_id, n, usual, yesterday, fit.error AS error,
-         CASE WHEN is_recent AND examples >= 192 AND fit_kw IS NOT NULL
+  SELECT feeder_id, c.n AS n, c.usual AS usual, c.inputs[1] AS yesterday, fit.error AS error,
+         CASE WHEN c.is_recent AND examples >= 192 AND fit_kw IS NOT NULL
               THEN least(greatest(fit_kw, 1.1 * least_kw - 0.1 * most_kw), 1.1 * most_kw - 0.1 * least_kw) END AS kw
   FROM ranged),
+-- Without a fit, the load of earlier days stands in. That has no bound, and nor has a kind of day that was never seen.
+bounded AS (
+  SELECT feeder_id, n, coalesce(kw, usual, yesterday) AS kw, CASE WHEN usual IS NOT NULL THEN kw + 3 * error END AS upper_kw FROM fitted),
+-- A few times of day may never be whole, as when a collector reboots each night. The worst of their neighbours stands in.
+bridged AS (
+  SELECT *, upper_kw IS NULL AND count(upper_kw) OVER (PARTITION BY feeder_id) >= 92 AS is_bridged,
+         arg_max(kw, abs(kw) + upper_kw - kw) OVER near AS near_kw, arg_max(upper_kw, abs(kw) + upper_kw - kw) OVER near AS near_upper_kw
+  FROM bounded WINDOW near AS (PARTITION BY feeder_id ORDER BY n ROWS BETWEEN 2 PRECEDING AND 2 FOLLOWING)),
 -- A meter that was switched to a feeder, and has fallen silent, is missed on the one that the list names. It cannot draw more
 -- than the least that has been silent there since.
 silences_and_switches AS (
@@ -79,14 +89,24 @@ silences_and_switches AS (
         FROM results.quarters)
   GROUP BY 1, 2, 3),
 unheard AS (
-  SELECT switched_to AS feeder_id, sum(coalesce(least_since, newest)) AS switched_kw
+  SELECT switched_to AS feeder_id, sum(coalesce(least_since, newest)) AS silent_kw
   FROM (SELECT switched_to, arg_max(silent_kw, last_n) OVER (PARTITION BY listed_on) AS newest,
                min(silent_kw) OVER (PARTITION BY listed_on ORDER BY last_n DESC RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS least_since
         FROM silences_and_switches)
-  WHERE switched_to IS NOT NULL GROUP BY 1)
--- Without a fit, the load of earlier days stands in. That has no bound, and nor has a kind of day that was never seen.
+  WHERE switched_to IS NOT NULL GROUP BY 1),
+-- Nor more than the peaks of the switched meters that are no longer heard there, unless a new list has since added to the feeder.
+gone AS (
+  SELECT feeder_id, sum(guests_kw) AS gone_kw
+  FROM (SELECT feeder_id, max(guests_kw) AS guests_kw, max(window_start) AS last_heard, arg_max(due, window_start) AS due,
+               max(max(due) FILTER (WHERE window_start = window_start())) OVER (PARTITION BY feeder_id) AS due_now
+        FROM results.quarters WHERE guests IS NOT NULL OR window_start = window_start() GROUP BY feeder_id, guests)
+  WHERE last_heard < window_start() AND due >= coalesce(due_now, 0) GROUP BY 1),
+usual_drops AS (
+  SELECT feeder_id, quantile_disc(dropped_kw, 0.5) AS usual_dropped_kw
+  FROM results.quarters WHERE window_start > window_start() - 96 * INTERVAL '15 minutes' GROUP BY 1)
 SELECT feeder_id, TIMESTAMP '1970-01-01' + n * INTERVAL '15 minutes' AS for_time,
-       round(coalesce(kw, usual, yesterday), 3) AS kw,
-       round(CASE WHEN usual IS NOT NULL THEN kw + 3 * error END, 3) AS upper_kw, switched_kw
-FROM fitted LEFT JOIN unheard USING (feeder_id)
+       round(CASE WHEN is_bridged THEN near_kw ELSE kw END, 3) AS kw,
+       round(CASE WHEN is_bridged THEN near_upper_kw ELSE upper_kw END, 3) AS upper_kw,
+       CASE WHEN gone_kw IS NOT NULL THEN least(gone_kw, silent_kw) END AS switched_kw, usual_dropped_kw
+FROM bridged LEFT JOIN unheard USING (feeder_id) LEFT JOIN gone USING (feeder_id) LEFT JOIN usual_drops USING (feeder_id)
 ORDER BY 1, 2

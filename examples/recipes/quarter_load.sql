@@ -13,15 +13,17 @@ entries AS (
   FROM ranked WHERE pick = 1 GROUP BY 1, 2
   UNION ALL
   SELECT meter_id, feeder_id, NULL, 0, NULL, NULL, readings_due, abs(peak_kw) FROM meters),
+-- A feeder that the list lacks may be a misspelt one, so readings that name it say nothing of their meter's place.
 heard AS (
-  SELECT *, sum(readings) OVER own AS on_any_feeder,
-         (max(last_s) OVER own - min(first_s) OVER own) / epoch(INTERVAL '15 minutes') AS span,
-         max(feeder_id) FILTER (WHERE peak_kw IS NOT NULL) OVER own AS listed_on,
-         1 - sum(readings) OVER own / nullif(readings_due, 0) AS lacks
-  FROM entries WINDOW own AS (PARTITION BY meter_id)),
+  SELECT *, sum(readings) FILTER (WHERE is_listed) OVER own AS on_any_feeder,
+         (max(last_s) FILTER (WHERE is_listed) OVER own - min(first_s) FILTER (WHERE is_listed) OVER own) / epoch(INTERVAL '15 minutes') AS span,
+         max(feeder_id) FILTER (WHERE peak_kw IS NOT NULL) OVER own AS listed_on, max(peak_kw) OVER own AS listed_kw,
+         1 - sum(readings) FILTER (WHERE is_listed) OVER own / nullif(readings_due, 0) AS lacks
+  FROM entries LEFT JOIN (SELECT DISTINCT feeder_id, true AS is_listed FROM meters) USING (feeder_id) WINDOW own AS (PARTITION BY meter_id)),
 -- A meter may drop half of its readings, but not one end of the window, as it does behind a late collector.
 judged AS (
-  SELECT *, on_any_feeder > 0 AND (on_any_feeder >= readings_due OR 2 * on_any_feeder >= readings_due
+  SELECT *, readings > 0 AND listed_on <> feeder_id AS is_guest,
+         on_any_feeder > 0 AND (on_any_feeder >= readings_due OR 2 * on_any_feeder >= readings_due
                                    AND (1 - span) * readings_due <= greatest(2.5, 0.1 * readings_due)) AS is_whole,
          -- Readings that lack at an end, or beyond a tenth, may be late. The meter may have drawn its peak meanwhile.
          greatest(0, least(lacks, greatest(1 - span - 1 / nullif(readings_due, 0), lacks - 0.1))) AS late_share
@@ -32,7 +34,9 @@ feeders AS (
          count(peak_kw) AS due,
          coalesce(sum(peak_kw) FILTER (WHERE NOT is_whole), 0) AS silent_kw,
          coalesce(sum(peak_kw * late_share) FILTER (WHERE is_whole), 0) AS late_kw,
-         string_agg(DISTINCT listed_on, chr(9) ORDER BY listed_on) FILTER (WHERE readings > 0 AND listed_on <> feeder_id) AS switched_from,
+         coalesce(sum(peak_kw * (greatest(0, lacks) - late_share)) FILTER (WHERE is_whole), 0) AS dropped_kw,
+         string_agg(DISTINCT listed_on, chr(9) ORDER BY listed_on) FILTER (WHERE is_guest) AS switched_from,
+         md5(string_agg(meter_id, chr(9) ORDER BY meter_id) FILTER (WHERE is_guest)) AS guests, sum(listed_kw) FILTER (WHERE is_guest) AS guests_kw,
          avg(kw) * count(*) FILTER (WHERE peak_kw IS NOT NULL AND on_any_feeder = 0) AS unheard_kw
   FROM judged GROUP BY 1)
 -- Any other is silent. In full_kw, each that has none draws the others' mean, within silent_kw.
@@ -40,6 +44,6 @@ feeders AS (
 SELECT feeder_id, round(kw, 3) AS kw, readings, greatest(meters, least(readings, 1)) AS meters,
        CASE WHEN meters = 0 AND readings > 0 AND due > 0 THEN due + 1 ELSE due END AS due,
        round(kw + greatest(-silent_kw, least(silent_kw, unheard_kw)), 3) AS full_kw, round(silent_kw + late_kw, 3) AS silent_kw,
-       switched_from
+       round(dropped_kw, 3) AS dropped_kw, switched_from, guests, guests_kw
 FROM feeders
 ORDER BY 1

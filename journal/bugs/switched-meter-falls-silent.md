@@ -15,3 +15,7 @@
 **A first form** joined two more reads of the history, and that small job took about twice as long.
 
 **Set aside,** on paper. To name each silent meter would be exact, but a large outage would pass the 1 MiB that an island keeps of a result. A lookback on the readings has no live results. A rule that holds any key whose count has fallen would need an operator after each switch back.
+
+**What no fix can reach.** Take a list with meter M on feeder A, and let M be silent from some quarter on. In one history it stays on A. In the other it is then switched to B, and overloads that.
+Every file, receipt and lookup table has the same bytes in both, so any rule gives B the same verdict. To hold B is to allow every feeder every silent meter of the grid, and one dead large meter would then hold all warnings for good.
+The same goes for an island, when the meter reports beyond its cut. Only a new list tells the two apart.

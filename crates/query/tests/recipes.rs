@@ -307,7 +307,8 @@ fn the_example_is_the_benchmarks_job_but_counts_no_empty_reading() {
     assert_eq!(load(&rows), before);
 }
 
-const QUARTER_COLUMNS: &str = "feeder_id,kw,readings,meters,due,full_kw,silent_kw,switched_from";
+const QUARTER_COLUMNS: &str =
+    "feeder_id,kw,readings,meters,due,full_kw,silent_kw,dropped_kw,switched_from,guests,guests_kw";
 
 fn quarter_load(meters: &str, rows: &[&str]) -> Vec<String> {
     let readings = String::from_iter(rows.iter().map(|row| format!("{DAY}{row},,\n")));
@@ -322,14 +323,17 @@ fn quarter_load(meters: &str, rows: &[&str]) -> Vec<String> {
 #[test]
 fn a_quarters_load_is_the_sum_of_its_meters_means_and_a_dropped_reading_lowers_no_count() {
     let rows = ["10:15:00,M1,F1,0,9", "10:15:00,M1,F1,1,1", "10:20:00,M1,F1,0,2", "10:15:00,M2,F1,0,4"];
-    assert_eq!(quarter_load("M1,F1,3,9\nM2,F1,1,9\n", &rows), ["F1,5.5,3,2,2,5.5,3.0,"]);
+    assert_eq!(quarter_load("M1,F1,3,9\nM2,F1,1,9\n", &rows), ["F1,5.5,3,2,2,5.5,3.0,0.0,,,"]);
 }
 
 #[test]
 fn a_correction_that_names_another_feeder_counts_only_there_and_leaves_no_meter_silent() {
     let rows = ["10:15:00,M1,F1,0,10", "10:15:00,M2,F1,0,60", "10:15:00,M2,F2,1,60", "10:15:00,M3,F2,0,10"];
     let loads = quarter_load("M1,F1,1,99\nM2,F1,1,99\nM3,F2,1,99\n", &rows);
-    assert_eq!(loads, ["F1,10.0,1,2,2,10.0,0.0,", "F2,70.0,2,1,1,70.0,0.0,F1"]);
+    assert_eq!(
+        loads,
+        ["F1,10.0,1,2,2,10.0,0.0,0.0,,,", "F2,70.0,2,1,1,70.0,0.0,0.0,F1,9d8322530b67e2366e5b1ba67081ded9,99.0"]
+    );
 }
 
 #[test]
@@ -338,11 +342,11 @@ fn silent_meters_are_counted_by_the_list_whatever_the_others_send() {
     let fast = ["10:15:00,fast,F1,0,1", "10:15:01,fast,F1,0,1", "10:15:02,fast,F1,0,1"];
     let others = ["10:15:00,large,F2,0,80", "10:15:00,late,F3,0,6", "10:15:00,dark,F4,0,", "10:15:00,new,F5,0,3"];
     let expected = [
-        "F1,1.0,3,1,2,2.0,50.0,",
-        "F2,80.0,1,1,2,82.0,2.0,",
-        "F3,6.0,1,1,2,6.0,7.0,",
-        "F4,,0,0,1,,5.0,",
-        "F5,3.0,1,1,0,3.0,0.0,",
+        "F1,1.0,3,1,2,2.0,50.0,0.0,,,",
+        "F2,80.0,1,1,2,82.0,2.0,0.0,,,",
+        "F3,6.0,1,1,2,6.0,7.0,0.0,,,",
+        "F4,,0,0,1,,5.0,0.0,,,",
+        "F5,3.0,1,1,0,3.0,0.0,0.0,,,",
     ];
     assert_eq!(quarter_load(meters, &[&fast[..], &others].concat()), expected);
 }
@@ -350,15 +354,17 @@ fn silent_meters_are_counted_by_the_list_whatever_the_others_send() {
 #[test]
 fn a_meter_that_stops_half_way_through_a_quarter_is_silent() {
     let rows = ["10:15:00,late,F1,0,40", "10:18:45,late,F1,0,40", "10:15:00,lossy,F1,0,5", "10:22:30,lossy,F1,0,5"];
-    assert_eq!(quarter_load("late,F1,4,180\nlossy,F1,4,9\n", &rows), ["F1,45.0,4,1,2,45.0,183.6,"]);
+    assert_eq!(quarter_load("late,F1,4,180\nlossy,F1,4,9\n", &rows), ["F1,45.0,4,1,2,45.0,183.6,0.9,,,"]);
 }
 
 const QUARTERS: &str = "CREATE TABLE \"results.quarters\" (feeder_id VARCHAR, window_start TIMESTAMP, kw DOUBLE, \
-    readings BIGINT, meters BIGINT, due BIGINT, full_kw DOUBLE, silent_kw DOUBLE, switched_from VARCHAR)";
-const QUARTERS_HEADER: &str = "feeder_id,window_start,kw,readings,meters,due,full_kw,silent_kw,switched_from\n";
+    readings BIGINT, meters BIGINT, due BIGINT, full_kw DOUBLE, silent_kw DOUBLE, dropped_kw DOUBLE, \
+    switched_from VARCHAR, guests VARCHAR, guests_kw DOUBLE)";
+const QUARTERS_HEADER: &str =
+    "feeder_id,window_start,kw,readings,meters,due,full_kw,silent_kw,dropped_kw,switched_from,guests,guests_kw\n";
 const FORECASTS: &str = "CREATE TABLE \"results.forecast\" \
-    (feeder_id VARCHAR, for_time TIMESTAMP, kw DOUBLE, upper_kw DOUBLE, switched_kw DOUBLE)";
-const FORECASTS_HEADER: &str = "feeder_id,for_time,kw,upper_kw,switched_kw\n";
+    (feeder_id VARCHAR, for_time TIMESTAMP, kw DOUBLE, upper_kw DOUBLE, switched_kw DOUBLE, usual_dropped_kw DOUBLE)";
+const FORECASTS_HEADER: &str = "feeder_id,for_time,kw,upper_kw,switched_kw,usual_dropped_kw\n";
 
 /// Quarter 0 is the last of Sunday, 3 January 2027.
 fn quarter(n: i64) -> Window {
@@ -383,7 +389,7 @@ fn load_kw(is_factory: bool, n: i64) -> f64 {
 /// Of 100 meters, each of which may draw 5 kW. The silent ones would have drawn what the others do.
 fn quarter_row(feeder: &str, n: i64, full_kw: f64, meters: u32) -> String {
     let (kw, silent_kw) = (full_kw * f64::from(meters) / 100.0, 5 * (100 - meters));
-    format!("{feeder},{},{kw},{meters},{meters},100,{full_kw},{silent_kw},\n", quarter(n))
+    format!("{feeder},{},{kw},{meters},{meters},100,{full_kw},{silent_kw},0,,,\n", quarter(n))
 }
 
 fn history(feeder: &str, quarters: impl Iterator<Item = i64>) -> Vec<String> {
@@ -424,7 +430,7 @@ fn a_forecast_finds_tomorrows_load_in_any_order_of_rows_and_short_quarters_do_no
     let list = String::from_iter((0..100).map(|it| format!("M{it},measured,1,5\n")));
     let readings = Vec::from_iter((0..92).map(|it| format!("10:15:00,M{it},measured,0,1")));
     let measured = quarter_load(&list, &Vec::from_iter(readings.iter().map(String::as_str)));
-    assert_eq!(measured, ["measured,92.0,92,92,100,100.0,40.0,"]);
+    assert_eq!(measured, ["measured,92.0,92,92,100,100.0,40.0,0.0,,,"]);
     let output = forecast(&rows);
     for feeder in ["homes", "factory", "gaps", "halved", "unjudged", "thinned"] {
         // Two weeks have only one Monday to learn from.
@@ -476,6 +482,17 @@ fn a_peak_or_a_shutdown_that_recurs_at_its_time_of_day_is_forecast() {
 }
 
 #[test]
+fn a_few_times_of_day_that_are_never_whole_get_the_bounds_of_their_neighbours() {
+    let without = |feeder, lost: std::ops::Range<i64>| {
+        history(feeder, (-8 * 96..=0).filter(|n: &i64| !lost.contains(&n.rem_euclid(96))))
+    };
+    let output = forecast(&[without("reboot", 70..72), without("hours", 70..78)].concat());
+    let bounds = Vec::from_iter(ahead(&output, "reboot").into_iter().map(|it| it.1.unwrap()));
+    assert!((70..72).all(|n| bounds[n - 1] > mean_kw(false, n as i64)), "{bounds:?}");
+    assert_eq!(ahead(&output, "hours").iter().filter(|it| it.1.is_none()).count(), 8);
+}
+
+#[test]
 fn a_young_or_silent_feeder_gets_its_earlier_days_or_nothing_and_no_bound() {
     let feeders = [("newborn", -23..=0), ("young", -150..=0), ("silent", -1300..=-200)];
     let output = forecast(&feeders.clone().map(|(feeder, quarters)| history(feeder, quarters)).concat());
@@ -505,7 +522,7 @@ fn an_overload_is_ruled_out_only_with_a_rating_every_bound_and_room_for_the_sile
     let mut ratings = "feeder_id,rating_kw\n".to_owned();
     for (feeder, kw, meters, fifth) in feeders {
         quarters += &quarter_row(feeder, 0, kw, meters);
-        let row = |n| format!("{feeder},{},{},\n", quarter(n), if n == 5 { fifth } else { "10,20" });
+        let row = |n| format!("{feeder},{},{},,0\n", quarter(n), if n == 5 { fifth } else { "10,20" });
         forecasts.extend((1..=96).map(row));
         ratings.extend((feeder != "unrated").then(|| format!("{feeder},100\n")));
     }
@@ -527,9 +544,14 @@ fn an_overload_is_ruled_out_only_with_a_rating_every_bound_and_room_for_the_sile
 
 /// `is_over` of F1, with a rating of 100, by all three recipes. A week of the quarter `usual` comes before the `last` ones.
 fn chain(meters: &str, usual: &[&str], last: &[&[&str]]) -> String {
-    let (usual, first) = (quarter_load(meters, usual), 1 - last.len() as i64);
+    chain_over(&quarter_load(meters, usual), &Vec::from_iter(last.iter().map(|it| quarter_load(meters, it))))
+}
+
+/// The same, from the results of `quarters`.
+fn chain_over(usual: &[String], last: &[Vec<String>]) -> String {
+    let first = 1 - last.len() as i64;
     let rows_of = |n: i64| {
-        let loads = if n < first { usual.clone() } else { quarter_load(meters, last[(n - first) as usize]) };
+        let loads = if n < first { usual } else { &last[(n - first) as usize] };
         String::from_iter(loads.iter().map(|it| format!("{},{it}\n", quarter(n))))
     };
     let table = |rows: String| format!("window_start,{QUARTER_COLUMNS}\n{rows}");
@@ -556,6 +578,26 @@ fn a_switched_meter_that_falls_silent_is_missed_on_its_new_feeder_until_it_is_he
 }
 
 #[test]
+fn a_switch_ties_no_feeder_to_the_other_silent_meters_of_the_old_one() {
+    let list = |feeder, peak_kw| format!("own,F1,1,60\nswitched,{feeder},1,{peak_kw}\nother,F2,1,70\ndead,F2,1,90\n");
+    let (own, other) = ("10:15:00,own,F1,0,40", "10:15:00,other,F2,0,9");
+    let [at_home, away] = ["10:15:00,switched,F2,0,2", "10:15:00,switched,F1,0,2"].map(|it| [own, other, it]);
+    let (large, small) = (list("F2", 80), list("F2", 4));
+    assert_eq!(chain(&large, &at_home, &[&away, &[own], &away]), "False");
+    assert_eq!(chain(&small, &at_home, &[&away, &[own, other]]), "False");
+    let relisted = [quarter_load(&large, &away), quarter_load(&list("F1", 80), &away)];
+    assert_eq!(chain_over(&quarter_load(&large, &at_home), &relisted), "False");
+}
+
+#[test]
+fn a_switched_meter_that_is_silent_is_missed_though_another_like_it_has_come() {
+    let (meters, own) = ("own,F1,1,60\nfirst,F2,1,80\nsecond,F2,1,80\n", "10:15:00,own,F1,0,40");
+    let usual = [own, "10:15:00,first,F2,0,2", "10:15:00,second,F2,0,2"];
+    let last: [&[&str]; 2] = [&[own, "10:15:00,first,F1,0,2", usual[2]], &[own, "10:15:00,second,F1,0,2"]];
+    assert_eq!(chain(meters, &usual, &last), "");
+}
+
+#[test]
 fn known_issue_a_switched_meter_that_was_not_heard_on_its_new_feeder_within_the_lookback_is_not_missed_there() {
     assert_eq!(chain("own,F1,1,60\nswitched,F2,1,99\n", &["10:15:00,own,F1,0,40"], &[]), "False");
 }
@@ -578,6 +620,17 @@ fn a_meter_may_have_drawn_its_peak_while_its_readings_are_late() {
 }
 
 #[test]
-fn known_issue_a_short_hole_in_the_middle_of_a_quarter_gets_no_allowance() {
-    assert_eq!(with_minutes(|&it| it != 7), "False");
+fn a_short_hole_in_the_middle_of_a_quarter_may_be_late_unless_the_feeder_usually_lacks_as_much() {
+    assert_eq!(with_minutes(|&it| it != 7), "");
+    let minutes = Vec::from_iter((15..30).map(|minute| format!("10:{minute}:00,M,F1,0,90")));
+    let without = |minute| Vec::from_iter(minutes.iter().map(String::as_str).filter(|it| !it.contains(minute)));
+    assert_eq!(chain("M,F1,15,300\n", &without(":20:"), &[&without(":22:")]), "False");
+}
+
+#[test]
+fn a_meter_whose_readings_name_a_misspelt_feeder_is_missed_on_its_own() {
+    let (meters, own) = ("own,F1,1,60\nlarge,F1,1,90\n", "10:15:00,own,F1,0,40");
+    let usual = [own, "10:15:00,large,F1,0,5"];
+    assert_eq!(chain(meters, &usual, &[&[own, "10:15:00,large,f1,0,80"]]), "");
+    assert_eq!(chain(meters, &usual, &[]), "False");
 }
