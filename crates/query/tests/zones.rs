@@ -233,9 +233,32 @@ fn a_time_that_is_made_of_dates_is_read_in_an_instants_zone() {
 }
 
 #[test]
-fn known_issue_inside_a_row_a_time_that_is_made_of_dates_is_in_utc() {
-    let expr = spelt("($M + INTERVAL '1 day', 1) = ($D + INTERVAL '1 day', 1)");
-    assert_eq!(outcome("(v TIMESTAMP)", &["2026-07-01 00:30"], &expr).unwrap(), ["False"]);
+fn inside_a_row_or_a_list_a_time_that_is_made_of_dates_is_read_in_the_zone_or_refused() {
+    let found = |expr: &str| {
+        let expr = expr.replace("$N", "($M + INTERVAL '1 day')").replace("$E", "($D + INTERVAL '1 day')");
+        outcome("(v TIMESTAMP)", &["2026-07-01 00:30"], &spelt(&expr))
+    };
+    for expr in [
+        "($N, 1) = ($E, 1)",
+        "[$N] = [$E]",
+        "($N, $I) = ($E, v - INTERVAL '2 hours')",
+        "(SELECT $N = r['e'] AND $I <> r['v'] FROM (SELECT v, named_struct('v', v, 'e', $E) AS r FROM t))",
+    ] {
+        assert_eq!(found(expr).unwrap(), ["True"], "{expr}");
+    }
+    for expr in [
+        "(SELECT a = b FROM (SELECT [$N] AS a, [$E] AS b FROM t))",
+        "(SELECT a = b FROM (SELECT (v, $N) AS a, (v, $E) AS b FROM t))",
+    ] {
+        assert!(found(expr).unwrap_err().to_string().contains("AT TIME ZONE"), "{expr}");
+    }
+}
+
+#[test]
+fn text_in_quotes_is_read_as_the_boolean_beside_it() {
+    let expr = "v = 'true' AND 'f' <> v AND v IN ('no', 'TRUE') AND v || 'x' <> 'x'";
+    assert_eq!(outcome("(v BOOLEAN)", &["false", "true"], expr).unwrap(), ["False", "True"]);
+    assert!(outcome("(v BOOLEAN)", &["true"], "v = 'perhaps'").is_err());
 }
 
 /// `$I` is an instant in Paris, `$M` the midnight before it, and `$D` its date.

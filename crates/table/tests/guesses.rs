@@ -296,3 +296,11 @@ fn a_draft_names_every_column_of_every_file_and_keeps_its_quotes() {
         assert!(draft.contains(words), "{draft}");
     }
 }
+
+#[test]
+fn a_suggested_key_has_no_column_with_an_empty_cell() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "meter,kvar,note,ts\nM1,,a,2027-01-05 10:00\nM2,,,2027-01-05 10:00\n").unwrap();
+    let draft = xorcast_table::infer("t", &[(file.path().into(), "a".into())]).unwrap();
+    assert!(draft.contains("PRIMARY KEY (meter, ts)"), "{draft}");
+}

@@ -98,6 +98,9 @@ impl ExprPlanner for Planner {
             DuckIntegerDivide => return plan_err!("// divides integers only: use floor(a / b)"),
             _ => {
                 let is_sum = matches!(raw.op, Plus | Minus);
+                if matches!(raw.op, BinaryOperator::Eq | BinaryOperator::NotEq) {
+                    unify::read_quoted_truths(vec![&mut raw.left, &mut raw.right], schema);
+                }
                 // A time of day is the time since midnight.
                 if is_sum && left.is_temporal() && right.is_temporal() && !is_span(&left) && !is_span(&right) {
                     for (side, own) in [(&mut raw.left, &mut left), (&mut raw.right, &mut right)] {

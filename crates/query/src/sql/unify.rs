@@ -92,8 +92,7 @@ fn to_midnights(expr: &mut Expr, all: &[DataType], schema: &DFSchema) -> bool {
 
 /// Its type, if it has a date beside an instant of a named zone. A timestamp that is made of dates counts as one.
 fn dated_type(expr: &Expr, all: &[DataType], schema: &DFSchema) -> Option<DataType> {
-    let is_date = all.iter().any(zones::has_own_zone) && dated::is_made_of_dates(expr, schema);
-    let own = if is_date { DataType::Date32 } else { expr.get_type(schema).ok()? };
+    let own = all.iter().any(dated::holds_named_zone).then(|| dated::type_of(expr, schema))?.ok()?;
     has_date_beside_zone(&own, all).then_some(own)
 }
 
@@ -107,7 +106,7 @@ fn has_date_beside_zone(own: &DataType, all: &[DataType]) -> bool {
 fn bring(expr: &mut Expr, all: &[DataType], meeting: Meeting, schema: &DFSchema) -> Result<bool> {
     let mut is_changed = to_midnights(expr, all, schema);
     let Ok(mut own) = expr.get_type(schema) else { return Ok(is_changed) };
-    if has_date_beside_zone(&own, all) {
+    if dated_type(expr, all, schema).is_some() {
         return plan_err!(
             "a date inside a row or a list meets an instant of a named zone: give it that zone first, with AT TIME ZONE"
         );
@@ -136,6 +135,9 @@ fn items_and_lists(args: &[Expr], schema: &DFSchema) -> Vec<DataType> {
 pub fn operands(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     use Meeting::{AsOperands, InOneColumn};
     check_dates(&expr, schema)?;
+    if let Expr::InList(test) = &mut expr {
+        read_quoted_truths(test.list.iter_mut().chain([&mut *test.expr]).collect(), schema);
+    }
     match &mut expr {
         Expr::BinaryExpr(binary) => meet(vec![&mut binary.left, &mut binary.right], AsOperands, schema)?,
         Expr::Between(test) => meet(vec![&mut test.expr, &mut test.low, &mut test.high], AsOperands, schema)?,
@@ -199,6 +201,16 @@ fn check_dates(test: &Expr, schema: &DFSchema) -> Result<()> {
     Ok(())
 }
 
+/// DataFusion compares no text with a BOOLEAN, and drivers send `true` as text.
+pub fn read_quoted_truths(compared: Vec<&mut Expr>, schema: &DFSchema) {
+    if compared.iter().any(|it| quoted(it).is_some())
+        && compared.iter().any(|it| it.get_type(schema).is_ok_and(|it| it == DataType::Boolean))
+    {
+        let texts = compared.into_iter().filter(|it| quoted(it).is_some());
+        texts.for_each(|text| *text = cast(std::mem::take(text), DataType::Boolean));
+    }
+}
+
 /// Beside a number, DataFusion would make text of both. That is left only to text that is plainly no number.
 fn read_quoted_numbers(results: &mut [&mut Expr], schema: &DFSchema) -> Result<()> {
     let types = results.iter().flat_map(|result| result.get_type(schema)).collect_vec();
@@ -220,7 +232,7 @@ fn read_quoted_numbers(results: &mut [&mut Expr], schema: &DFSchema) -> Result<(
 
 fn with_columns_among(plan: &Arc<LogicalPlan>, types: &[Vec<DataType>], meeting: Meeting) -> Result<Arc<LogicalPlan>> {
     let (mut exprs, schema) =
-        (columns(plan.schema()), dated::schema_of(&[plan], types.iter().flatten().any(zones::has_own_zone))?);
+        (columns(plan.schema()), dated::schema_of(&[plan], types.iter().flatten().any(dated::holds_named_zone))?);
     let casts = exprs.iter_mut().zip(types).map(|(expr, all)| bring(expr, all, meeting, &schema).map(usize::from));
     if casts.sum::<Result<usize>>()? == 0 {
         return Ok(plan.clone());

@@ -58,6 +58,8 @@ struct Guess {
     /// Those that have read every cell so far, the narrowest first. It is `None` until there is a value.
     candidates: Option<Vec<Candidate>>,
     markers: Vec<&'static str>,
+    /// Then it cannot be in a key.
+    has_empty_cell: bool,
     /// A comma in it cannot group thousands.
     has_shown_comma: bool,
     /// Why it is left as text, though a type would read it.
@@ -138,7 +140,9 @@ pub fn infer(name: &str, files: &[(PathBuf, String)]) -> Result<String> {
     let of_type = |kind: &str| Vec::from_iter(columns.iter().filter(|it| it.1 == kind).map(|it| it.0.as_str()));
     if let [time, ref others @ ..] = of_type("TIMESTAMP")[..] {
         options.extend((!others.is_empty()).then(|| format!("time_column = {}", literal(time.trim_matches('"')))));
-        let key = of_type("VARCHAR").into_iter().chain([time]).join(", ");
+        let with_gaps = Vec::from_iter(guesses.iter().filter(|it| it.has_empty_cell).map(|it| spelled(&it.name)));
+        let whole = of_type("VARCHAR").into_iter().filter(|name| with_gaps.iter().all(|it| it != name));
+        let key = whole.chain([time]).join(", ");
         notes.push(format!("If that tells every row apart, add PRIMARY KEY ({key}). Times without an offset are UTC, unless you declare time_zone"));
     }
     let with =
@@ -194,6 +198,7 @@ impl Guess {
 
     fn see(&mut self, cells: &StringArray, spellings_max: usize) -> Result<()> {
         let (mut text, mut spans) = (Vec::new(), Vec::with_capacity(cells.len()));
+        self.has_empty_cell |= cells.iter().any(|it| it.is_none_or(|it| it.trim().is_empty()));
         for cell in cells.iter().flatten().map(str::trim).filter(|it| !it.is_empty()) {
             if let Some(marker) = MARKERS.into_iter().find(|&it| it == cell) {
                 self.markers.extend((!self.markers.contains(&marker)).then_some(marker));

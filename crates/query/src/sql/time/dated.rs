@@ -2,8 +2,9 @@
 //! type is that of a time in UTC.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::utils::base_type;
 use datafusion::common::{DFSchema, ExprSchema, Result};
@@ -13,12 +14,36 @@ use itertools::Itertools;
 
 use super::zones::has_own_zone;
 
-/// A key in a field's metadata. It never gets into a plan.
+/// A key in a field's metadata, with a digit for each of its [`leaves`]. It never gets into a plan.
 const MARK: &str = "made of dates";
 
-/// `schema` must be from [`schema_of`].
-pub fn is_made_of_dates(expr: &Expr, schema: &DFSchema) -> bool {
-    matches!(expr.get_type(schema), Ok(DataType::Timestamp(_, None))) && origin(expr, schema) == Origin::Dates
+/// Its type, with a date for each timestamp that is made of dates. `schema` must be from [`schema_of`].
+pub fn type_of(expr: &Expr, schema: &DFSchema) -> Result<DataType> {
+    Ok(with_dates(&expr.get_type(schema)?, &mut origin(expr, schema).into_iter()))
+}
+
+fn with_dates(own: &DataType, origins: &mut impl Iterator<Item = Origin>) -> DataType {
+    let mut part = |it: &FieldRef| Arc::new(it.as_ref().clone().with_data_type(with_dates(it.data_type(), origins)));
+    match own {
+        DataType::List(item) => DataType::List(part(item)),
+        DataType::Struct(fields) => DataType::Struct(fields.iter().map(part).collect()),
+        _ => match (origins.take(leaves(own).len()).last(), own) {
+            (Some(Origin::Dates), DataType::Timestamp(_, None)) => DataType::Date32,
+            _ => own.clone(),
+        },
+    }
+}
+
+/// The plain types in its rows and lists, in order.
+fn leaves(own: &DataType) -> Vec<DataType> {
+    match base_type(own) {
+        DataType::Struct(fields) => fields.iter().flat_map(|it| leaves(it.data_type())).collect(),
+        plain => vec![plain],
+    }
+}
+
+pub fn holds_named_zone(own: &DataType) -> bool {
+    leaves(own).iter().any(has_own_zone)
 }
 
 /// Whether any value in it is an instant of a named zone.
@@ -26,7 +51,7 @@ pub fn has_named_zone(plan: &LogicalPlan) -> Result<bool> {
     let mut is_found = false;
     plan.apply_with_subqueries(|node| {
         let schema = merge_schema(&node.inputs());
-        let is_zoned = |it: &Expr| Ok(it.get_type(&schema).is_ok_and(|it| has_own_zone(&base_type(&it))));
+        let is_zoned = |it: &Expr| Ok(it.get_type(&schema).is_ok_and(|it| holds_named_zone(&it)));
         node.apply_expressions(|expr| {
             is_found |= expr.exists(is_zoned)?;
             Ok(TreeNodeRecursion::Continue)
@@ -43,14 +68,15 @@ pub fn schema_of(plans: &[&LogicalPlan], may_meet_zones: bool) -> Result<DFSchem
 fn marked(plans: &[&LogicalPlan]) -> Result<DFSchema> {
     let (schema, mut marked) = (merge_schema(plans), Vec::new());
     for plan in plans {
-        let columns = plan.schema().iter().zip(origins(plan)?).filter(|it| it.1 == Origin::Dates);
-        marked.extend(columns.map(|((table, field), _)| (table, field.name())));
+        let columns = plan.schema().iter().zip(origins(plan)?).filter(|it| it.1.contains(&Origin::Dates));
+        let digits = |all: Vec<Origin>| all.into_iter().map(|it| u8::from(it == Origin::Dates)).join("");
+        marked.extend(columns.map(|((table, field), origins)| ((table, field.name()), digits(origins))));
     }
     if marked.is_empty() {
         return Ok(schema);
     }
     let fields = schema.iter().map(|(table, field)| {
-        let mark = marked.contains(&(table, field.name())).then(|| (MARK.to_owned(), String::new()));
+        let mark = marked.iter().find(|it| it.0 == (table, field.name())).map(|it| (MARK.to_owned(), it.1.clone()));
         (table.cloned(), field.as_ref().clone().with_metadata(HashMap::from_iter(mark)).into())
     });
     DFSchema::new_with_metadata(fields.collect(), schema.metadata().clone())
@@ -65,28 +91,61 @@ enum Origin {
     Times,
 }
 
-fn origin(expr: &Expr, schema: &DFSchema) -> Origin {
-    match (expr.get_type(schema).map(|it| base_type(&it)), expr) {
-        (Ok(DataType::Date32), _) => Origin::Dates,
-        (Ok(DataType::Timestamp(_, Some(_))), _) => Origin::Times,
-        (Ok(DataType::Timestamp(..)), Expr::Column(column)) => match schema.field_from_column(column) {
-            Ok(field) if field.metadata().contains_key(MARK) => Origin::Dates,
-            _ => Origin::Times,
-        },
-        (Ok(DataType::Timestamp(..)), Expr::ScalarSubquery(it)) => {
-            origins(&it.subquery).map_or(Origin::Times, |it| it[0])
-        }
-        (Ok(DataType::Timestamp(..)), Expr::OuterReferenceColumn(..)) => Origin::Times,
-        (Ok(DataType::Timestamp(..)), _) => match values_of(expr, schema) {
-            Origin::Neither if expr.any_column_refs() => Origin::Times,
-            origin => origin,
-        },
+/// Of each of its [`leaves`].
+fn origin(expr: &Expr, schema: &DFSchema) -> Vec<Origin> {
+    let own = expr.get_type(schema).map(|it| leaves(&it)).unwrap_or_default();
+    let is_plain = |it: &DataType| matches!(it, DataType::Timestamp(_, None));
+    let traced = own.iter().any(is_plain).then(|| traced(expr, own.len(), schema)).flatten();
+    let traced = traced.filter(|it| it.len() == own.len());
+    let of_leaf = |(at, leaf): (usize, &DataType)| match leaf {
+        DataType::Date32 => Origin::Dates,
+        DataType::Timestamp(_, None) => traced.as_ref().map_or(Origin::Times, |it| it[at]),
+        DataType::Timestamp(..) => Origin::Times,
         _ => Origin::Neither,
+    };
+    own.iter().enumerate().map(of_leaf).collect()
+}
+
+/// Where its `width` leaves come from, if that is known.
+fn traced(expr: &Expr, width: usize, schema: &DFSchema) -> Option<Vec<Origin>> {
+    match expr {
+        Expr::Column(column) => {
+            let digits = schema.field_from_column(column).ok()?.metadata().get(MARK)?;
+            Some(digits.chars().map(|it| if it == '1' { Origin::Dates } else { Origin::Times }).collect())
+        }
+        Expr::ScalarSubquery(it) => origins(&it.subquery).ok()?.into_iter().next(),
+        Expr::OuterReferenceColumn(..) => None,
+        Expr::ScalarFunction(call) if matches!(call.name(), "struct" | "named_struct") => {
+            let step = 1 + usize::from(call.name() == "named_struct");
+            Some(call.args.iter().skip(step - 1).step_by(step).flat_map(|it| origin(it, schema)).collect())
+        }
+        Expr::ScalarFunction(call) if call.name() == "get_field" => {
+            let (row, path) = call.args.split_first()?;
+            let (mut within, mut first) = (row.get_type(schema).ok()?, 0);
+            for name in path {
+                let DataType::Struct(fields) = within else { return None };
+                let (place, field) = fields.find(name.as_literal()?.try_as_str()??)?;
+                first += fields[..place].iter().map(|it| leaves(it.data_type()).len()).sum::<usize>();
+                within = field.data_type().clone();
+            }
+            Some(origin(row, schema).into_iter().skip(first).take(width).collect())
+        }
+        _ => {
+            let is_unknown = |it| it == Origin::Neither && expr.any_column_refs();
+            let mixed = mixture(values_of(expr, schema), width);
+            Some(mixed.into_iter().map(|it| if is_unknown(it) { Origin::Times } else { it }).collect())
+        }
     }
 }
 
+/// Rows mix leaf by leaf.
+fn mixture(values: Vec<Vec<Origin>>, width: usize) -> Vec<Origin> {
+    let opposite = |at: usize| values.iter().filter(|it| it.len() == width).map(move |it| it[at]);
+    (0..width).map(|at| opposite(at).max().unwrap_or(Origin::Neither)).collect()
+}
+
 /// Of the parts that its value comes from, which the keys of an order are not.
-fn values_of(expr: &Expr, schema: &DFSchema) -> Origin {
+fn values_of(expr: &Expr, schema: &DFSchema) -> Vec<Vec<Origin>> {
     let mut parts = Vec::new();
     match expr {
         Expr::AggregateFunction(call) => parts.extend(call.params.args.first()),
@@ -98,24 +157,30 @@ fn values_of(expr: &Expr, schema: &DFSchema) -> Origin {
             })
         }
     }
-    parts.into_iter().map(|it| origin(it, schema)).max().unwrap_or(Origin::Neither)
+    parts.into_iter().map(|it| origin(it, schema)).collect()
 }
 
 /// Of each of its columns.
-fn origins(plan: &LogicalPlan) -> Result<Vec<Origin>> {
+fn origins(plan: &LogicalPlan) -> Result<Vec<Vec<Origin>>> {
     let (inputs, width) = (plan.inputs(), plan.schema().fields().len());
     let of = |exprs: &mut dyn Iterator<Item = &Expr>| {
         let schema = marked(&inputs)?;
         Result::Ok(exprs.map(|it| origin(it, &schema)).collect_vec())
     };
-    let mixed = |rows: Vec<Vec<Origin>>| {
-        (0..width).map(|at| rows.iter().filter_map(|it| it.get(at).copied()).max().unwrap_or(Origin::Times)).collect()
+    let leaves_of = |at: usize| leaves(plan.schema().field(at).data_type()).len();
+    let mixed = |rows: Vec<Vec<Vec<Origin>>>| {
+        (0..width)
+            .map(|at| mixture(rows.iter().filter_map(|it| it.get(at).cloned()).collect(), leaves_of(at)))
+            .collect()
     };
     let by_name = || {
         let columns = plan.schema().columns().into_iter().map(Expr::Column).collect_vec();
         let schema = marked(&inputs)?;
-        let is_passed_on = |it: &Expr| it.get_type(&schema).is_ok();
-        Ok(columns.iter().map(|it| if is_passed_on(it) { origin(it, &schema) } else { Origin::Times }).collect())
+        let passed_on = |(at, it): (usize, &Expr)| match it.get_type(&schema) {
+            Ok(_) => origin(it, &schema),
+            Err(_) => vec![Origin::Times; leaves_of(at)],
+        };
+        Ok(columns.iter().enumerate().map(passed_on).collect())
     };
     match plan {
         LogicalPlan::Projection(it) => of(&mut it.expr.iter()),
@@ -131,8 +196,10 @@ fn origins(plan: &LogicalPlan) -> Result<Vec<Origin>> {
             Ok(mixed(inputs.iter().map(|it| origins(it)).try_collect()?))
         }
         LogicalPlan::Unnest(it) => {
-            let lists = origins(&it.input)?;
-            Ok(it.dependency_indices.iter().map(|&at| lists[at]).collect())
+            // A row's parts become columns in their order, and a list may become several.
+            let mut inner = origins(&it.input)?.into_iter().map(|it| it.into_iter().cycle()).collect_vec();
+            let columns = it.dependency_indices.iter().enumerate();
+            Ok(columns.map(|(at, &from)| inner[from].by_ref().take(leaves_of(at)).collect()).collect())
         }
         _ => by_name(),
     }
