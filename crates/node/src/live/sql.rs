@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use chrono::DateTime;
 use futures::{StreamExt, stream};
+use sqlparser::dialect::GenericDialect;
+use sqlparser::tokenizer::{Token, Tokenizer};
 use xorcast_catalog::results_definition;
 use xorcast_live::Label;
 use xorcast_model::engine::{LIVE_PREFIX, Outline, OutputFormat, Query, QueryTable};
@@ -14,12 +16,21 @@ use crate::{Answer, Error, Node, OutputFile, Result, api};
 
 /// In lower case. `live` may also be somebody's name for a table, so one of them must stand where only a table can.
 fn named_schedules(sql: &str) -> BTreeSet<String> {
-    let sql = sql.to_lowercase().replace('"', "");
+    let sql = without_comments_and_texts(sql).to_lowercase().replace('"', "");
     let words =
         Vec::from_iter(sql.split(|c: char| !c.is_alphanumeric() && !"-_.".contains(c)).filter(|it| !it.is_empty()));
     let is_table = |pair: &[&str]| ["from", "join", "describe"].contains(&pair[0]) && pair[1].starts_with(LIVE_PREFIX);
     let names = words.iter().filter_map(|it| it.strip_prefix(LIVE_PREFIX)).map(str::to_owned);
     if words.windows(2).any(is_table) { names.collect() } else { BTreeSet::new() }
+}
+
+fn without_comments_and_texts(sql: &str) -> String {
+    let spell = |token: &Token| match token {
+        Token::Word(_) | Token::Number(..) | Token::Period => token.to_string(),
+        _ => " ".to_owned(),
+    };
+    // Its parser will say what is wrong with it.
+    Tokenizer::new(&GenericDialect, sql).tokenize().map_or(sql.to_owned(), |tokens| tokens.iter().map(spell).collect())
 }
 
 impl Node {
@@ -97,5 +108,12 @@ mod tests {
         let names = |sql| Vec::from_iter(named_schedules(sql));
         assert_eq!(names("SELECT * FROM\n LIVE.\"My-load\", live.b"), ["b", "my-load"]);
         assert!(names("SELECT a, live.load FROM readings live").is_empty());
+    }
+
+    #[test]
+    fn neither_a_comment_nor_a_text_names_a_table() {
+        let names = |sql| Vec::from_iter(named_schedules(sql));
+        assert!(names("SELECT 'from live.a', $$from live.b$$\n-- FROM live.load\nFROM latest.load").is_empty());
+        assert_eq!(names("SELECT * FROM /* not live.a */ live.load_15"), ["load_15"]);
     }
 }
