@@ -128,9 +128,11 @@ class Psql(unittest.TestCase):
         self.assertIn("kwh|DECIMAL(9, 3)|YES\n", psql("DESCRIBE r"))
         self.assertEqual(
             psql(
-                "SET xorcast.to TO '2027-01-05T10:15Z'", "SELECT count(*) FROM public.r"
+                "SET xorcast.from TO '2027-01-05T10:00Z'",
+                "SET xorcast.to TO '2027-01-05T10:15Z'",
+                "SELECT count(*) FROM public.r",
             ),
-            "SET\n3\n",
+            "SET\nSET\n3\n",
         )
 
     def test_listing_tables_and_columns(self) -> None:

@@ -220,6 +220,9 @@ pub struct Sql {
     pub only_if_small: bool,
 }
 
+/// How the one notice begins that leaves an answer as complete as it will ever be.
+pub const GIVEN_UP_NOTICE: &str = "an operator has given up readings of";
+
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct StartedQuery {
     pub job: Job,

@@ -376,6 +376,8 @@ impl Node {
             None => Some("the results that it reads may lack rows that came after them".into()),
         });
         notices.extend(job.pin.written_off.map(|it| format!("window {it} lacks rows that were written off")));
+        let given_up = self.view_given_up(&job.pin.given_up, &job.pin.given_up_without_box);
+        notices.extend((!given_up.is_empty()).then(|| format!("{} {}", api::GIVEN_UP_NOTICE, given_up.join(", "))));
         [notices, prepared.notices.clone()].concat()
     }
 

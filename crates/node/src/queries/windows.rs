@@ -48,6 +48,8 @@ struct Choice {
     unloaded: BTreeMap<String, Window>,
     /// Boxes that are down, and could have rows of such a time, which the query takes in only because it has no start.
     in_doubt: BTreeSet<NodeId>,
+    /// Tables that have no input, while a box is down.
+    unfed: BTreeSet<String>,
     /// Any others with as many rows would have done.
     is_sample: bool,
     /// For a `LIMIT` alone, the whole windows, which have too few rows.
@@ -98,6 +100,7 @@ impl Node {
             unvouched,
             unloaded,
             in_doubt,
+            unfed,
             is_sample,
             short_sample,
         } = self.choose_windows(&prepared.who, &prepared.request, &prepared.study).await?;
@@ -134,6 +137,11 @@ impl Node {
                 self.names(&in_doubt).join(", ")
             ));
         }
+        doubts.extend(
+            unfed.into_iter().map(|table| {
+                format!("table {table:?} has no input, and a box that is down may have its first collector")
+            }),
+        );
         doubts.extend(unloaded.into_iter().map(|(table, window)| describe_gap(&table, window)));
         doubts.extend(unvouched.into_iter().map(|(table, window)| {
             format!(
@@ -193,7 +201,12 @@ impl Node {
                 result_ranges.push((scan.table.clone(), range.start..range.end.min(open)));
                 continue;
             }
+            let was_unvouched = choice.unvouched.contains_key(&scan.table);
             let spilled = self.choose_in(&scan.table, range.clone(), scan.window_s, study, &mut choice).await?;
+            // WHERE may give the start that the request leaves out.
+            if has_no_start(&range) && !was_unvouched {
+                choice.unvouched.retain(|table, window| *table != scan.table || *window >= own.start);
+            }
             let strays = spilled.first().zip(spilled.last()).map(|(&first, &last)| first..window_after(last, 1));
             choice.bounds.entry(scan.table.clone()).or_default().extend([range.clone()].into_iter().chain(strays));
             // Another window can be read only if WHERE keeps its other rows out.
@@ -259,11 +272,14 @@ impl Node {
     ) -> Result<BTreeSet<Window>> {
         let (has_start, open) = (!has_no_start(&range), study.open_window(window_s));
         let needed = self.catalog.windows_needed(table.to_owned(), range, open, self.deadline()).await??;
+        if needed.within.is_empty() && needed.unvouched.is_none() && self.may_have_unheard_source(table).await? {
+            choice.unfed.insert(table.to_owned());
+        }
         // A source that is away may have rows from before the table's first receipt.
         if let Some((window, mut away)) = needed.unvouched {
             away.retain(|&it| !self.link.is_up(it));
             if away.is_empty() {
-                choice.unvouched.extend(has_start.then(|| (table.to_owned(), window)));
+                choice.unvouched.insert(table.to_owned(), window);
             } else if !has_start && needed.within.last().is_some_and(|&last| last > window) {
                 // Nobody asked for that time, and the query is refused unless those boxes have vouched for what followed.
                 choice.in_doubt.append(&mut away);
@@ -274,6 +290,12 @@ impl Node {
         choice.unloaded.extend(needed.unloaded.map(|window| (table.to_owned(), window)));
         choice.windows.extend(needed.within);
         Ok(needed.spilling)
+    }
+
+    /// Whoever asks vouches for a table that has been fed by hand. A first collector is known only through its box.
+    async fn may_have_unheard_source(&self, table: &str) -> Result<bool> {
+        Ok(!self.link.grid().nodes().all(|it| self.link.is_up(it))
+            && self.catalog.windows(table.to_owned(), None, 1, self.deadline()).await?.is_empty())
     }
 
     /// As in a range, a window that has no rows and is not owed any is left out.

@@ -28,16 +28,20 @@ impl Answer {
         let notices = notices.map(|it| String::from_utf8_lossy(it.as_bytes()).replace("\\\"", "\"")).collect();
         Ok(Self { notices, file: body(response).await? })
     }
+
+    pub fn is_settled(&self) -> bool {
+        self.notices.iter().all(|it| it.starts_with(xorcast_node::api::GIVEN_UP_NOTICE))
+    }
 }
 
 impl Client {
-    /// If the first box that answers can run it by itself, and has nothing to say about it.
-    pub async fn small_query(&self, request: &Sql) -> Option<Bytes> {
+    /// If the first box that answers can run it by itself, and has no doubt about it.
+    pub async fn small_query(&self, request: &Sql) -> Option<Answer> {
         let request = Sql { only_if_small: true, ..request.clone() };
         let ask = async |node: &NodeState| {
             Answer::of(send(self.request(node, Method::POST, "/v1/sql").json(&request)).await?).await
         };
-        Some(self.any_box(SMALL_QUERY_WAIT_MAX, ask).await.ok().filter(|it| it.notices.is_empty())?.file)
+        self.any_box(SMALL_QUERY_WAIT_MAX, ask).await.ok().filter(Answer::is_settled)
     }
 
     pub async fn query(&self, request: &Sql) -> Result<Answer, Error> {

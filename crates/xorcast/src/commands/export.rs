@@ -100,10 +100,10 @@ pub async fn export(args: Args) -> Result<()> {
         // The earlier file may by now be the only copy.
         let earlier = path.exists().then(|| std::fs::read(&path)).transpose().map_err(bad_file(&path))?;
         if let Some(earlier) = earlier.filter(|it| *it != answer.file)
-            && !(answer.notices.is_empty() && own_files.contains(&earlier, intact_since(window).await?))
+            && !(answer.is_settled() && own_files.contains(&earlier, intact_since(window).await?))
             && !has_rows_of(&answer.file, &earlier.into())?
         {
-            let doubt = match (answer.notices.is_empty(), is_finalized) {
+            let doubt = match (answer.is_settled(), is_finalized) {
                 (false, _) => "may be incomplete",
                 (true, false) => "nothing shows a withdrawal until the upgrade is finalized",
                 (true, true) => "they may have expired or been lost, or the file may be of another table",

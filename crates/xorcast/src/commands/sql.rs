@@ -56,7 +56,8 @@ pub async fn sql(args: Args) -> Result<()> {
     let outcome = interruptible(async {
         has_ended = true;
         if let Some(answer) = client.small_query(&request).await {
-            std::fs::write(&path, answer)?;
+            answer.notices.iter().for_each(|notice| eprintln!("xorcast: {notice}"));
+            std::fs::write(&path, answer.file)?;
             return tokio::task::spawn_blocking(move || show(&path)).await?;
         }
         has_ended = false;

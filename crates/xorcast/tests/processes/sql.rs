@@ -174,13 +174,34 @@ fn a_range_from_before_the_first_receipt_is_provisional_until_its_source_is_excu
 }
 
 #[test]
-fn known_issue_a_range_without_a_start_is_final_before_a_backlog_has_come() {
+fn a_range_without_a_start_is_provisional_while_a_backlog_may_come() {
     let site = Site::with_timed_table("");
     site.push("10:30", &[("10:31:00", 2)], "--receipt receipt");
     let sum = "SELECT sum(v) AS v FROM r WHERE ts < '2027-01-05 10:45'";
-    assert_eq!(expect(site.start_sql("", sum), 0).stderr, b"");
+    assert_eq!(site.sql_says("", sum, 0, "provisional: table \"r\" has no receipts for window"), "v\n2\n");
+    let from_then = site.start_sql("--to 2027-01-05T10:45Z", "SELECT v FROM r WHERE ts >= '2027-01-05 10:30'");
+    assert_eq!(expect(from_then, 0).stderr, b"");
     site.push("10:15", &[("10:16:00", 1)], "--receipt receipt");
-    assert_eq!(site.sql("", sum), "v\n3\n");
+    site.ok("table declare-lost --cluster c --table r --node n001");
+    assert_eq!(expect(site.start_sql("", sum), 0).stderr, b"");
+}
+
+#[test]
+fn an_answer_says_whose_readings_were_given_up() {
+    let site = Site::with_timed_table("");
+    site.push("10:00", &[("10:01:00", 2)], "--receipt receipt");
+    site.ok("table declare-lost --cluster c --table r --node n001");
+    let sum = format!("SELECT sum(v) AS v FROM r WHERE {FIRST_HOUR}");
+    assert_eq!(site.sql_says("", &sum, 0, "an operator has given up readings of n001"), "v\n2\n");
+}
+
+#[test]
+fn a_table_without_input_is_not_known_to_be_empty_while_a_box_is_down() {
+    let (site, count) = (Site::with_timed_table(""), format!("SELECT count(*) AS n FROM r WHERE {FIRST_HOUR}"));
+    let said = || String::from_utf8(expect(site.start_sql("", &count), 0).stderr).unwrap();
+    eventually("all boxes are heard", || said().is_empty());
+    site.ok("cluster fault --cluster c kill n002");
+    eventually("it is seen to be down", || said().contains("provisional: table \"r\" has no input"));
 }
 
 #[test]

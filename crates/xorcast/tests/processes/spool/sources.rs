@@ -130,7 +130,8 @@ fn a_query_without_a_start_is_provisional_while_a_box_that_has_vouched_is_down()
         [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap())
     };
     let to = |window| format!("--to {}", spools.window(window));
-    assert_eq!(ask(to(1)), ["n\n20\n", ""]);
+    let [rows, said] = ask(to(1));
+    assert!(rows == "n\n20\n" && said.contains("provisional: table \"t\" has no receipts"), "{said}");
 
     spools.fault("kill n002");
     eventually("it is seen to be down", || {
