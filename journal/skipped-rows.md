@@ -23,7 +23,7 @@ A test that kills the box caught a wrong guess of mine: in 6 of 8 tries, the res
 and 2 refused rows of 122 passed for under 1%. Such a page now goes alone, and the log knows it. Rows that a sender repeats in other batches still count each time, and so do those of a backlog
 whose box dies while it lists several pages.
 
-A request that gets a 400 counts nothing, which ended two files of counts that waited for later rows.
+A request that gets a 400 makes no source, which ended two files of counts that waited for later rows. [Its lines count](bugs/refused-write-counts-nowhere.md) against a source that exists.
 
 ## Footers
 

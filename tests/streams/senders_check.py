@@ -675,6 +675,19 @@ class Mqtt(unittest.TestCase):
         self.start_collector()
         self.assertIsNone(totals("begun"))
 
+    def test_nor_once_it_has_returned_after_its_source_was_stopped(self) -> None:
+        self.set_up("returned")
+        collector = self.start_collector()
+        collector.kill()
+        collector.wait()
+        admin = {"Authorization": f"Bearer {token('admin')}"}
+        feeds = node(0)["api"] + "/v1/feeds?table=returned"
+        (feed,) = HTTP.get(feeds, headers=admin, timeout=60).json()
+        xorcast(f"table stop-feeding --table returned --source {feed['source']}")
+        self.assertIsNotNone(totals("returned"))
+        self.start_collector()
+        self.assertIsNone(totals("returned"))
+
     def test_a_new_sources_first_message_is_missed_if_it_is_too_large(self) -> None:
         self.set_up("dumped")
         self.start_collector()

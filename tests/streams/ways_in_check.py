@@ -589,11 +589,14 @@ class Lines(unittest.TestCase):
         answer = xorcast(f"sql --provisional --window {iso(START)}", counts)
         self.assertEqual(answer.split()[-1], "1,1,1")
 
-    def test_a_write_that_is_refused_whole_counts_nothing(self) -> None:
+    def test_a_write_that_is_refused_whole_counts_once_its_source_exists(self) -> None:
         create("alone")
         self.assertEqual(self.write('alone,meter=a kw="high"'), 400)
         self.assertEqual(self.write("alone,meter=b kw=1"), 204)
         self.assertEqual(set_aside_rows("alone", "--provisional"), 0)
+        for box in range(2):
+            self.assertEqual(self.write('alone,meter=a kw="high"', box=box), 400)
+        self.assertIn("2 were refused", xorcast("table feeds --table alone"))
 
     def write_window(self, table: str, bad_lines: int, box: int = 0) -> None:
         """With 120 good rows, and the bad ones beside the first rows of the next."""

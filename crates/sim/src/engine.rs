@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use xorcast_model::engine::{Engine, Outline, Plan, Query, Result, Scan, Sink, TableInfo, TimedSink};
-use xorcast_model::writes::{Sighting, Write, Written};
+use xorcast_model::writes::{Refusals, Sighting, Write, Written};
 use xorcast_model::{CheckedPath, Digest, Patience, Window};
 use xorcast_toy::{Row, TimedRow, Toy};
 
@@ -61,12 +61,14 @@ impl Engine for NamedFiles {
     fn read_write(&self, definition: &str, write: &Write) -> Result<Written> {
         let (lag_ms, shift) = (self.parse_table(definition)?.intake.sighting_lag_ms, option(definition, "shift"));
         let rows = str::from_utf8(&write.body).into_iter().flat_map(str::lines).filter_map(xorcast_toy::parse_line);
-        let rows =
-            Vec::from_iter(rows.map(|((key, value), unix_s)| ((key, value + shift.map_or(0, u64::from)), unix_s)));
+        let rows = rows.map(|((key, value), unix_s)| ((key, value + shift.map_or(0, u64::from)), unix_s));
+        let is_stray = |it: &TimedRow| it.1.is_some_and(|unix_s| unix_s < write.plausible.start().start_unix_s);
+        let (strays, rows): (Vec<_>, Vec<_>) = rows.partition(is_stray);
+        let strays = Refusals { rows: strays.len() as u64, reasons: Vec::new() };
         let sighting =
             |&((meter, _), unix_s): &TimedRow| Some(Sighting { meter: meter.into(), unix_ms: unix_s? * 1000 + lag_ms });
         let sightings = rows.iter().filter_map(sighting).collect();
-        Ok(Written { rows: xorcast_toy::timed_file(&rows).into(), sightings, ..Written::default() })
+        Ok(Written { rows: xorcast_toy::timed_file(&rows).into(), sightings, strays, ..Written::default() })
     }
 
     fn join_writes(&self, _: &str, rows: xorcast_model::engine::Writes<'_>, file: Sink<'_>) -> Result<()> {

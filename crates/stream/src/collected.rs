@@ -6,6 +6,7 @@ use std::{fs, io};
 
 use tokio::time::sleep;
 
+use crate::inbox::is_loss;
 use crate::stream::{Event, Stream};
 use crate::{INBOX_FOLDER, OWN_SOURCE, Streams, check_takes_writes};
 
@@ -39,6 +40,12 @@ impl Stream {
             }
             sleep(LOOK_INTERVAL).await;
         }
+    }
+
+    /// Whether a collector has marked a loss, which the log may not have heard of.
+    pub async fn has_marked_loss(&self) -> bool {
+        let marks = self.look(|folder| entries(folder, |kind, name| kind.is_file() && is_loss(Path::new(name))));
+        marks.await.is_ok_and(|it| !it.is_empty())
     }
 
     /// Whether a collector on this box may acknowledge more of the source's rows.

@@ -88,11 +88,13 @@ impl Stream {
         word.skips = skips.map(Box::new);
         let writes = Vec::from_iter(records.into_iter().filter(|it| it.row_count > 0).map(|it| it.rows));
         let uncounted_rows = if writes.is_empty() { refused_rows } else { 0 };
+        let has_lost_rows = word.has_lost_rows;
+        // On an island, rows pass the mark of a loss, and they must not vouch for its windows.
+        word.has_lost_rows |= !parcel.pages.is_empty() && self.has_marked_loss().await;
         let listed = match writes.is_empty() {
             true => Ok(self.say(known, word.clone()).await?),
             false => self.list(known, writes, refused_rows, word.clone(), salt).await,
         };
-        let has_lost_rows = word.has_lost_rows;
         let (lagging, outcome) = match listed {
             Ok(lagging) => (lagging, Ok(())),
             Err(Error::Refused(Refusal::Input(input::Refusal::Withdrawn))) if self.was_listed(parcel).await => {

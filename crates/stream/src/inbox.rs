@@ -13,7 +13,7 @@
 //!
 //! They are written in order of name with `ack=box`, and then removed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, Write as _};
 use std::path::{Path, PathBuf};
@@ -77,6 +77,19 @@ fn sources(root: &Path) -> Vec<(PathBuf, Option<io::Error>)> {
 
 fn name(path: &Path) -> String {
     path.file_name().unwrap_or_default().to_string_lossy().into_owned()
+}
+
+pub(crate) fn is_loss(path: &Path) -> bool {
+    path.extension().is_some_and(|it| it == INBOX_LOSS)
+}
+
+/// The files that stay in a source's folder for now.
+#[derive(Default)]
+struct Waiting {
+    /// The last that failed its digest, and since when.
+    unwhole: Option<(PathBuf, Instant)>,
+    /// Their good rows have been taken. See [`Taken::awaits_clock`].
+    for_the_clock: BTreeSet<PathBuf>,
 }
 
 enum Next {
@@ -157,9 +170,9 @@ impl Streams {
 
     async fn feed(self, folder: PathBuf) {
         let table = folder.parent().map(name).unwrap_or_default();
-        let mut unwhole = None;
+        let mut waiting = Waiting::default();
         loop {
-            let outcome = self.take_files(&table, &folder, &mut unwhole).await;
+            let outcome = self.take_files(&table, &folder, &mut waiting).await;
             let trouble = outcome.as_ref().err().map(|error| (table.clone(), format!("{}: {error}", folder.display())));
             match trouble {
                 Some(trouble) => _ = self.0.inbox_errors.lock().insert(folder.clone(), trouble),
@@ -169,13 +182,8 @@ impl Streams {
         }
     }
 
-    /// `unwhole` is the last file that failed its digest, and since when.
-    async fn take_files(
-        &self,
-        table: &str,
-        folder: &Path,
-        unwhole: &mut Option<(PathBuf, Instant)>,
-    ) -> Result<(), Error> {
+    async fn take_files(&self, table: &str, folder: &Path, waiting: &mut Waiting) -> Result<(), Error> {
+        let Waiting { unwhole, for_the_clock } = waiting;
         let (ingester, own) = (&self.0.ingester, folder.to_owned());
         let source = match name(folder) {
             name if name == OWN_SOURCE => ingester.link.grid().name(ingester.link.id()),
@@ -195,6 +203,10 @@ impl Streams {
             _ = self.owe(table, &source).await;
         }
         let mut files: Vec<_> = listed.map_err(ingest::Error::from)?;
+        if !for_the_clock.is_empty() && ingester.host.grid_unix_ms().await.is_ok() {
+            for_the_clock.clear();
+        }
+        files.retain(|it| !for_the_clock.contains(it));
         while !files.is_empty() {
             let known = self.0.tables.get(table).await?;
             check_takes_writes(&known.info)?;
@@ -221,13 +233,22 @@ impl Streams {
                     }
                     self.begin(table, &source, heard_unix_ms).await
                 }
+                // So does this. If those rows get to the log first, they tell of the loss themselves.
+                true if is_loss(&first) && ingester.live.is_adrift() => continue,
                 true => Err(Error::TooLarge("the broker has dropped messages, or this one is too large".into())),
                 false => self.take_in_halves(&known, &source, &first, body.clone()).await,
             };
             let reason = match outcome {
+                Ok(Taken { awaits_clock: true, .. }) => {
+                    for_the_clock.extend(taken);
+                    continue;
+                }
                 Ok(taken) => (taken.refused.rows > 0).then(|| taken.refused.describe(taken.rows + taken.refused.rows)),
                 Err(error) if error.is_for_good() => {
                     self.report_loss(&known, &source).await?;
+                    if first.extension().is_some_and(|it| it == INBOX_BEGINNING) {
+                        self.owe(table, &source).await?;
+                    }
                     Some(format!("{error}. Send the missing rows if you can, and run `xorcast table declare-lost`"))
                 }
                 Err(error) => return Err(error),
@@ -257,8 +278,7 @@ impl Streams {
             None => stream.was_fed_before(own),
         };
         match stream.map_err(ingest::Error::from)?.filter(had_another) {
-            None if heard_unix_ms.is_some() => Ok(Taken::default()),
-            // The broker keeps its messages from now on, so no window may be final without it.
+            // The broker keeps its messages from now on, so no window may be final without it, even if it was stopped.
             None => Ok(self.owe(table, source).await.map(|()| Taken::default())?),
             Some(_) => Err(ingest::Error::Invalid(
                 "this source had another collector before, and the broker may not have kept the messages since for this one".into(),
@@ -289,6 +309,7 @@ impl Streams {
             match outcome {
                 Ok(taken) => {
                     all.rows += taken.rows;
+                    all.awaits_clock |= taken.awaits_clock;
                     all.refused.join(taken.refused);
                 }
                 Err(error) => {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tokio::time::timeout_at;
-use xorcast_catalog::{Refusal, Rule};
+use xorcast_catalog::{Refusal, Rule, Source};
 use xorcast_ingest::{self as ingest, plausible_windows};
 use xorcast_model::Digest;
 use xorcast_model::engine::EngineError;
@@ -43,6 +43,8 @@ pub struct Taken {
     /// So many do not show their table, and count against each that the write has rows of.
     pub garbled_rows: u64,
     pub unread_columns: Vec<String>,
+    /// Of a collector's rows, only the good ones were taken. All must come again once the box has the grid's time.
+    pub awaits_clock: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -138,7 +140,7 @@ impl Streams {
         self.take(parts, taken, request, sender).await
     }
 
-    /// A request that is refused whole leaves no trace.
+    /// A request that is refused whole makes no source. Its lines count against one that exists, since their sender drops them.
     pub(crate) async fn take(
         &self,
         parts: Vec<(Arc<Known>, WriteFormat)>,
@@ -155,7 +157,9 @@ impl Streams {
         for (known, format) in parts {
             let written = self.read(&known, format, request, now_unix_ms).await?;
             // A box that has started on an island has only its own clock, and refuses no row for good by that.
-            if written.strays.rows > 0 {
+            if written.strays.rows > 0 && sender == Sender::Collector {
+                taken.awaits_clock |= agreed.is_err();
+            } else if written.strays.rows > 0 {
                 agreed.clone()?;
             }
             if sender == Sender::OfWholeBodies {
@@ -171,7 +175,12 @@ impl Streams {
             shared.note_unread(&known.table.name, &written.unread_columns);
             taken.unread_columns.extend(written.unread_columns.iter().cloned());
             written.bad.rows += taken.garbled_rows;
-            if is_taken && (!written.sightings.is_empty() || written.refused_rows() > 0) {
+            if taken.awaits_clock {
+                (written.bad, written.strays, written.refused_by_window) = Default::default();
+            }
+            if (!written.sightings.is_empty() || written.refused_rows() > 0)
+                && (is_taken || self.is_source(&known.table.name, &request.source).await)
+            {
                 answers.push(shared.admit(known, written, request, sender).await?);
             }
         }
@@ -181,6 +190,13 @@ impl Streams {
         let answers = answers.into_iter().map(|answer| async move { answer.await.unwrap_or_else(|_| Err(unsure())) });
         timeout_at(deadline, try_join_all(answers)).await.map_err(|_| unsure())??;
         Ok(taken)
+    }
+
+    async fn is_source(&self, table: &str, source: &str) -> bool {
+        let (shared, catalog) = (&self.0, &self.0.ingester.catalog);
+        let is_here = shared.streams.lock().contains_key(&(table.to_owned(), source.to_owned()));
+        let in_log = catalog.stream(table.into(), Source::named(source), catalog.deadline());
+        is_here || (!shared.ingester.live.is_adrift() && in_log.await.is_ok_and(|it| it.is_some()))
     }
 
     async fn read(&self, known: &Known, format: WriteFormat, request: &Request, now_unix_ms: i64) -> Result<Written> {

@@ -93,10 +93,10 @@ impl Folder {
         }
     }
 
-    /// The mark with which this folder began, until the box has taken it.
+    /// The last mark with which this folder began or returned, until the box has taken it.
     pub fn beginning(&self) -> Result<Option<PathBuf>> {
-        let is_first = |path: &PathBuf| name_of(path).split_once('.').is_some_and(|it| it.1 == INBOX_BEGINNING);
-        Ok(fs::read_dir(&self.path)?.flatten().map(|it| it.path()).find(is_first))
+        let is_mark = |path: &PathBuf| path.extension().is_some_and(|it| it == INBOX_BEGINNING);
+        Ok(fs::read_dir(&self.path)?.flatten().map(|it| it.path()).filter(is_mark).max())
     }
 
     /// Has the box hold back the windows that may lack rows. It keeps `evidence` in `refused/`.

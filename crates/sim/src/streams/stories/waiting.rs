@@ -78,6 +78,54 @@ fn a_collectors_folder_that_cannot_be_read_holds_windows_back() {
     });
 }
 
+/// The holder restarts on an island, with these files in its collector's folder. Gives those that stay there, and the first
+/// window once the island has ended.
+async fn collect_on_an_island(story: &Story<'_>, files: [(&str, String); 2]) -> (Vec<String>, (usize, bool)) {
+    let (spool, island) = (tempfile::tempdir().unwrap(), [HOLDER, NodeId(4)]);
+    let folder = spool.path().join(format!(".streams/{TABLE}/{SOURCE}"));
+    story.write(HOLDER, Ack::Box, 0..10).await;
+    wait(70).await;
+    story.strike(Fault::Partition, &island);
+    story.strike(Fault::Crash, &[HOLDER]);
+    story.relieve(Fault::Crash, &[HOLDER]).await;
+    std::fs::create_dir_all(&folder).unwrap();
+    files.iter().for_each(|(name, text)| std::fs::write(folder.join(name), text).unwrap());
+    story.node(HOLDER).streams().set_spool(spool.path());
+    let watch = tokio::spawn(story.node(HOLDER).streams().clone().watch_inbox(spool.path().into()));
+    wait(60).await;
+    let staying = || Vec::from_iter(files.iter().map(|it| it.0.to_owned()).filter(|it| folder.join(it).exists()));
+    let stayed = staying();
+    story.relieve(Fault::Partition, &island).await;
+    wait(70).await;
+    assert_eq!(staying(), [""; 0]);
+    watch.abort();
+    (stayed, story.first_window().await)
+}
+
+fn collected(seconds: impl IntoIterator<Item = i64>) -> String {
+    let rows =
+        seconds.into_iter().flat_map(|it| [0, 1].map(|meter| ((meter, it.max(0) as u64), Some(FIRST_UNIX_S + it))));
+    String::from_utf8(timed_file(&Vec::from_iter(rows)).into()).unwrap()
+}
+
+#[test]
+fn on_an_island_a_collectors_rows_pass_the_mark_of_a_loss_and_vouch_for_nothing() {
+    play(async |story| {
+        let files = [("1.lost", "missed".into()), ("2.json", collected(10..=900))];
+        assert_eq!(collect_on_an_island(story, files).await, (vec!["1.lost".into()], (900, false)));
+    });
+}
+
+#[test]
+fn on_an_island_a_collectors_rows_pass_one_whose_date_cannot_be_judged() {
+    play(async |story| {
+        // Files with one ending would share a write.
+        let files = [("1.jsonl", collected([10, -FIRST_UNIX_S])), ("2.json", collected(11..=900))];
+        let (stayed, (rows, _)) = collect_on_an_island(story, files).await;
+        assert_eq!((stayed, rows), (vec!["1.jsonl".into()], 900));
+    });
+}
+
 #[test]
 fn a_box_that_restarts_on_an_island_does_not_take_a_few_meters_for_the_whole_source() {
     play(async |story| {
