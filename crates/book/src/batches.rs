@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use xorcast_input::Position;
+use xorcast_input::{Position, Rule};
 use xorcast_model::{Digest, JobStats, Output, cbor};
 
 use crate::command::{Verdict, changed};
@@ -90,6 +90,9 @@ impl State {
             self.has_job(&job.id) || self.slot(name, window).is_some_and(|it| it.jobs.iter().any(is_in_the_way));
         if is_overtaken || self.has_expired(name, window) || Glance::digest(&job.pin, self.rules()) != read {
             return None;
+        }
+        if self.rules().has(Rule::PinnedDoubts) {
+            self.note_if_final(&job);
         }
         let (output, moved) = (Output { parts: Vec::new() }, Some(Moved { bytes: output_bytes, place: None }));
         let committed = Committed { output, stats: JobStats::default(), unix_ms, conflicting_rows, moved, yardstick };

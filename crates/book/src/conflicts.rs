@@ -22,9 +22,10 @@ impl Job {
 }
 
 impl State {
-    /// The same rows give the same conflicts, unless a table has been altered.
+    /// The same rows give the same conflicts, unless a table has been altered. Other forecasts outdate nothing, but may end them.
     pub fn may_settle_conflicts_of(&self, job: &Job) -> bool {
         job.pin.gaps.conflicting_rows.is_some()
-            && job.pin.tables.keys().any(|table| self.was_altered_since(table, job.pin.position))
+            && (job.pin.tables.keys().any(|table| self.was_altered_since(table, job.pin.position))
+                || self.forecasts_since_pin(job).any(|it| !it.is_current))
     }
 }

@@ -112,11 +112,15 @@ impl State {
         })
     }
 
+    pub(crate) fn forecasts_since_pin(&self, job: &Job) -> impl Iterator<Item = xorcast_input::SincePin> {
+        self.forecasts_read_by(job).map(|Read { table, reading, windows, .. }| {
+            self.input.since_pin(&table, &reading, &windows, job.pin.gaps.left_out_of(&table))
+        })
+    }
+
     /// That does outdate it.
     pub(crate) fn holds_withdrawn_forecast(&self, job: &Job) -> bool {
-        self.forecasts_read_by(job).any(|Read { table, reading, windows, .. }| {
-            self.input.since_pin(&table, &reading, &windows, job.pin.gaps.left_out_of(&table)).has_withdrawn_input
-        })
+        self.forecasts_since_pin(job).any(|it| it.has_withdrawn_input)
     }
 
     fn forecast_windows(&self, table: &str, range: &Range<Window>) -> BTreeSet<Window> {

@@ -127,9 +127,8 @@ impl State {
             None => self.study(|state| state.new_job(submission))?,
         };
         self.check_room_for(&job)?;
-        if let Some((_, window)) = job.slot().filter(|_| job.attempt == 1 && !job.is_provisional()) {
-            let own = window..job.own_end().max(window);
-            job.pin.reads.keys().for_each(|table| self.input.note_final(table, own.clone(), self.position));
+        if job.attempt == 1 {
+            self.note_if_final(&job);
         }
         // A dashboard's queries would soon push all else out of the audit trail.
         if !is_query_id(&job.id) {
@@ -146,6 +145,14 @@ impl State {
         self.check_is_kept(&job)?;
         let revision = job.revision.max(self.last_revision(&job).saturating_add(1));
         Ok(Job { revision, since_pin: self.since_pin(&job), ..job })
+    }
+
+    /// For every job that has just been pinned.
+    pub(crate) fn note_if_final(&mut self, job: &Job) {
+        if let Some((_, window)) = job.slot().filter(|_| !job.is_provisional()) {
+            let own = window..job.own_end().max(window);
+            job.pin.reads.keys().for_each(|table| self.input.note_final(table, own.clone(), self.position));
+        }
     }
 
     fn last_revision(&self, job: &Job) -> u32 {

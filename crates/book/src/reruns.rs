@@ -132,8 +132,7 @@ impl State {
         };
         let since = LazyCell::new(|| self.since_pin(&result));
         let is_whole = LazyCell::new(|| self.gaps_of_backfill(of, window).is_empty());
-        let is_wanting = || result.is_provisional() || since.is_void || since.later_rows > 0;
-        (!self.can_run_again(&result) || (self.lacks_input_of(&result) && is_wanting() && *is_whole))
+        (!self.can_run_again(&result) || (self.lacks_input_of(&result) && *is_whole))
             && !is_asked_for()
             && (since.is_outdated || (result.is_provisional() && *is_whole))
             && (!self.cannot_be_backfilled(of, window) || (since.is_void && *is_whole))

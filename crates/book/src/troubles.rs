@@ -38,8 +38,9 @@ pub enum TroubleKind {
     /// A new result would lack rows that this one has.
     #[n(4)]
     InputIsGone,
+    /// With the table's window that has none, which a leader of 0.8.0 does not say.
     #[n(5)]
-    Sourceless(#[n(0)] String),
+    Sourceless(#[n(0)] String, #[n(1)] Option<Window>),
     #[n(6)]
     Expired(#[n(0)] Window),
     /// The source owes a window from before its first receipt.
@@ -116,7 +117,7 @@ impl State {
         of.schedule.tables.iter().find_map(|table| {
             let gap = self.input.gap_between_loads(table, of.schedule.from..ALL_TIME.end)?;
             let window = Window::containing(gap.start_unix_s, of.schedule.window_s);
-            Some(Trouble { schedule: of.name.clone(), window, kind: TroubleKind::Sourceless(table.clone()) })
+            Some(Trouble { schedule: of.name.clone(), window, kind: TroubleKind::Sourceless(table.clone(), Some(gap)) })
         })
     }
 
@@ -168,7 +169,9 @@ impl State {
             let is_refilled_in_part = !result.pin.gaps.expired.is_empty() && self.can_be_mended(of, window);
             (is_void || is_lost || is_refilled_in_part || lacks_kept_rows).then_some(TroubleKind::Expired(expired))
         } else if let Some(table) = gaps.sourceless.first() {
-            Some(TroubleKind::Sourceless(table.clone()))
+            let mut read = self.windows_of(result, table).into_iter();
+            let gap = read.find(|&it| self.input.wholeness(table, it, true).is_sourceless);
+            Some(TroubleKind::Sourceless(table.clone(), gap))
         } else if let Some(table) = gaps.doubted_tables.iter().flatten().next() {
             // From then on, the table is named once for all its schedules.
             (!self.rules().has(Rule::ConfirmedTables)).then(|| TroubleKind::DoubtedLookup(table.clone()))

@@ -8,12 +8,13 @@ use itertools::Itertools;
 use minicbor::{Decode, Encode};
 use xorcast_model::Window;
 
+use crate::beginnings::FinalTimes;
 use crate::debts::Debt;
-use crate::source::SourceFacts;
+use crate::source::{SourceFacts, Standing};
 use crate::table::TableData;
 use crate::times::{ALL_TIME, Times, common, time_of};
 use crate::window::Voucher;
-use crate::{Input, PAGE_ITEMS_MAX, Refusal, Rule, Rules, Source, Verdict, changed, starts, window_after};
+use crate::{Input, PAGE_ITEMS_MAX, Position, Refusal, Rule, Rules, Source, Verdict, changed, starts, window_after};
 
 /// Past the present and the last loaded window. The word cannot be taken back, and would make the future final and empty.
 const AHEAD_S_MAX: i64 = 86_400;
@@ -37,9 +38,18 @@ pub(crate) struct Coverage {
     /// The last that a load has paid, by which to know that load again.
     #[n(4)]
     pub replaced: Vec<Debt>,
-    /// Stretches between loaded windows in which no source had sent a receipt, less the windows that have had one since.
+    /// Stretches between loaded windows in which a collector was out, less the windows that have had all receipts since.
+    /// From version 4 on, like the rest.
     #[n(5)]
     outages: Option<Times>,
+    /// Files from before this load may have paid debts without a note of it.
+    #[n(6)]
+    pub payers_noted_from: Option<Position>,
+    /// They had a collector's rows and a final result before the first receipt, and so before they could be gaps.
+    #[n(7)]
+    pub collected: Option<Times>,
+    #[n(8)]
+    pub finals: Option<Vec<FinalTimes>>,
 }
 
 impl Coverage {
@@ -55,12 +65,15 @@ impl Coverage {
     }
 
     fn has_word_on(&self, window: Window) -> bool {
-        self.vouches_for(window) || (self.given_up(window).next().is_some() && self.owed_for(window).next().is_none())
+        let is_excused =
+            || self.given_up(window).next().is_some() || self.collected.iter().any(|it| it.contains(&window));
+        self.vouches_for(window) || (is_excused() && self.owed_for(window).next().is_none())
     }
 
     /// What has a word although it may have no rows.
     fn words(&self) -> impl Iterator<Item = &Times> {
-        [&self.stated].into_iter().chain(self.lost.values()).chain(self.debts.iter().map(|it| &it.lost))
+        let lost = self.lost.values().chain(self.debts.iter().map(|it| &it.lost));
+        [&self.stated].into_iter().chain(lost).chain(&self.collected)
     }
 
     fn hull(&self) -> Option<Range<Window>> {
@@ -75,6 +88,10 @@ impl Coverage {
         self.words().chain([&self.loaded]).for_each(|it| gaps.take_out(it.within(range.clone())));
         gaps
     }
+}
+
+fn has_collected_before(facts: &SourceFacts, window: Window) -> bool {
+    facts.receipts.is_some_and(|(first, _)| first < window)
 }
 
 impl TableData {
@@ -111,28 +128,71 @@ impl TableData {
         gaps
     }
 
-    /// Call it once these times have been loaded.
-    pub fn note_outages_beside(&mut self, new: &Times) {
-        let Some(Coverage { loaded, outages, .. }) = self.coverage.as_deref() else { return };
-        let beside = new.runs().flat_map(|it| {
-            let before = loaded.within(ALL_TIME.start..it.start).next_back().map(|earlier| earlier.end..it.start);
-            before.into_iter().chain(loaded.within(it.end..ALL_TIME.end).next().map(|later| it.end..later.start))
-        });
-        let has_receipt = |run: &Range<Window>| {
-            self.windows.range(run.clone()).flat_map(|it| it.1.vouchers.values()).any(|it| *it != Voucher::Operator)
+    /// Call it once these times have been loaded, or emptied.
+    pub fn note_outages_beside(&mut self, changed: &Times, now: Position) {
+        let has_no_receipt = |run: &Range<Window>| {
+            self.windows.range(run.clone()).flat_map(|it| it.1.vouchers.values()).all(|it| *it == Voucher::Operator)
         };
-        let mut found = Times::from_iter(beside.filter(|it| !it.is_empty() && !has_receipt(it)));
-        found.take_out(outages.iter().flat_map(Times::runs));
-        if !found.is_empty() {
-            self.coverage_mut().outages.get_or_insert_default().add(found.runs());
-            // Earlier ones were gaps already.
-            let first_receipt = self.first_receipt().unwrap_or(ALL_TIME.end);
-            self.touch(found.within(first_receipt..ALL_TIME.end));
+        let stretches = self.stretches_beside(changed);
+        let found = stretches.runs().filter(|it| has_no_receipt(it) || self.is_awaited_throughout(it)).collect();
+        // Earlier ones were gaps already.
+        let collected = self.first_receipt().unwrap_or(ALL_TIME.end)..ALL_TIME.end;
+        for run in self.add_outages(found).within(collected) {
+            self.lost_covers.get_or_insert_default().insert((self.table.created_at, run.start), (run.end, now));
+            self.touch([run]);
         }
     }
 
+    /// Of loads that an earlier version took. The outages that were excused have had their final results.
+    pub fn note_earlier_outages(&mut self) {
+        let stretches = self.coverage.as_ref().map(|it| self.stretches_beside(&it.loaded)).unwrap_or_default();
+        self.add_outages(stretches.runs().filter(|it| self.is_awaited_throughout(it)).collect());
+    }
+
+    pub fn has_unexamined_loads(&self) -> bool {
+        self.coverage.as_ref().is_some_and(|it| it.outages.is_none() && !it.loaded.is_empty())
+    }
+
+    /// The unloaded times between loaded ones that touch these.
+    fn stretches_beside(&self, times: &Times) -> Times {
+        let Some(Coverage { loaded, .. }) = self.coverage.as_deref() else { return Times::default() };
+        let around = |edge: Window| {
+            Some(loaded.within(ALL_TIME.start..edge).next_back()?.end..loaded.within(edge..ALL_TIME.end).next()?.start)
+        };
+        times.runs().flat_map(|it| [it.start, it.end]).filter_map(around).collect()
+    }
+
+    /// Whether one collector owes all of a stretch, and the loaded windows at both its ends. Those are not final, so
+    /// corrections on both sides of a box that was excused long ago make no gap.
+    fn is_awaited_throughout(&self, stretch: &Range<Window>) -> bool {
+        let ends = [window_after(stretch.start, -i64::from(self.table.window_s)), stretch.end];
+        self.sources.iter().any(|(source, facts)| {
+            facts.is_owed()
+                && has_collected_before(facts, stretch.start)
+                && ends.iter().all(|&it| self.voucher(source, it).is_none())
+                && self.windows.range(stretch.clone()).all(|(_, it)| it.vouchers.get(source).is_none())
+        })
+    }
+
+    /// Gives those that are new.
+    fn add_outages(&mut self, mut found: Times) -> Times {
+        let outages = self.coverage_mut().outages.get_or_insert_default();
+        found.take_out(outages.runs());
+        outages.add(found.runs());
+        found
+    }
+
+    /// Call it once a receipt has been noted.
     pub fn end_outage_for(&mut self, window: Window) {
-        if self.coverage.iter().flat_map(|it| &it.outages).any(|it| it.contains(&window)) {
+        let is_out = |(source, facts): (&Source, &SourceFacts)| {
+            let was_owed = matches!(facts.standing, Standing::Stopped { owed_before } if window < owed_before);
+            (facts.is_owed() || was_owed)
+                && has_collected_before(facts, window)
+                && self.voucher(source, window) != Some(Voucher::Receipt)
+        };
+        if self.coverage.iter().flat_map(|it| &it.outages).any(|it| it.contains(&window))
+            && !self.sources.iter().any(is_out)
+        {
             let time = time_of(window, self.table.window_s);
             self.coverage_mut().outages.iter_mut().for_each(|it| it.take_out([time.clone()]));
         }
@@ -295,10 +355,12 @@ impl TableData {
         times
     }
 
-    /// The first window in a range that may be that of a file which never came, if a query need only say so.
+    /// The first window in a range that may be that of a file which never came, if a query need only say so. It stays
+    /// one when its neighbours have expired.
     pub fn first_gap(&self, range: Range<Window>) -> Option<Window> {
         let Some(coverage) = &self.coverage else { return self.first_seeming_gap(range) };
-        self.unloaded(coverage, range).runs().map(|it| it.start).find(|&it| !self.is_in_debt(it))
+        let gaps = self.gaps_in(coverage, self.first_window_from(range.start)..range.end);
+        gaps.runs().map(|it| it.start).find(|&it| !self.is_in_debt(it))
     }
 }
 

@@ -43,6 +43,9 @@ pub(crate) struct Debt {
     /// The same content is listed, in doubt. No load's word holds until an operator has kept that or withdrawn it.
     #[n(7)]
     pub is_back: bool,
+    /// It was paid, and the files that paid have a note of it. From version 4 on.
+    #[n(8)]
+    pub has_payers: Option<bool>,
 }
 
 /// The files of a load that says what it replaces.
@@ -86,9 +89,13 @@ impl fmt::Display for WithdrawnLoad {
 impl Debt {
     /// By its digest or its name, which may be given without its folders.
     fn answers_to(&self, text: &str) -> bool {
-        [self.sha256, self.content].into_iter().any(|it| Label::gives_digest(text, it))
+        self.has_digest(text)
             || Label::stands_for(text, &self.name, self.sha256)
             || self.name.strip_suffix(text).is_some_and(|folders| folders.ends_with('/'))
+    }
+
+    fn has_digest(&self, text: &str) -> bool {
+        [self.sha256, self.content].into_iter().any(|it| Label::gives_digest(text, it))
     }
 
     fn describe(&self) -> String {
@@ -160,25 +167,32 @@ impl TableData {
     }
 
     /// Call it when any file has been withdrawn, with its equals as they are now.
-    pub fn take_back_rows(&mut self, file: &FileFacts, equals: &[(Place, FileFacts)], now: Position) {
+    pub fn take_back_rows(&mut self, file: &FileFacts, equals: &[(Place, FileFacts)], rules: Rules, now: Position) {
         let withdrawn_at = file.parts().filter_map(|it| it.head.withdrawn_at).max();
         let parts = file.parts().filter(|it| it.head.withdrawn_at == withdrawn_at && it.head.added_at > file.table);
         let windows = BTreeSet::from_iter(parts.filter(|it| it.rows > 0).map(|it| it.window));
         let window_s = self.table.window_s;
-        let emptied = Vec::from_iter(windows.iter().filter(|&&it| !self.has_rows(it)).map(|&it| time_of(it, window_s)));
-        self.coverage_mut().loaded.take_out(emptied);
+        let emptied =
+            Times::from_iter(windows.iter().filter(|&&it| !self.has_rows(it)).map(|&it| time_of(it, window_s)));
+        self.coverage_mut().loaded.take_out(emptied.runs());
+        if rules.has(Rule::PinnedDoubts) {
+            self.note_outages_beside(&emptied, now);
+        }
         self.coverage_mut().note_return(file.content(), false);
 
         let older_loader = Some(&file.source).filter(|it| self.only_loads_come_from(it));
         if let Some(source) = file.loaded_by.as_ref().or(older_loader).cloned() {
             let (mut owed, mut is_back) = (Times::from_iter(windows.iter().map(|&it| time_of(it, window_s))), false);
+            let mut paid = Times::from_iter(file.paid_for.iter().flat_map(|it| it.runs()));
+            if rules.has(Rule::PinnedDoubts) {
+                paid.add(self.unnoted_payments(&source, file).runs());
+            }
             for (place, copy) in if self.table.counts_equal_files { &[] } else { equals } {
                 if copy.loaded_by.is_none() && copy.live_parts(&self.expiries).next().is_some() {
                     self.edit(*place, |copy, _| copy.loaded_by = Some(source.clone()));
                 }
-                if let Some(paid) = file.paid_for.as_ref().filter(|_| copy.live_parts(&self.expiries).next().is_some())
-                {
-                    self.note_payment(*place, paid);
+                if !paid.is_empty() && copy.live_parts(&self.expiries).next().is_some() {
+                    self.note_payment(*place, &paid);
                 }
                 for part in copy.live_parts(&self.expiries) {
                     match copy.suspicion.is_some() && !copy.kept.contains_key(&part.window) {
@@ -188,12 +202,27 @@ impl TableData {
                 }
             }
             if !owed.is_empty() || windows.is_empty() {
-                owed.add(file.paid_for.iter().flat_map(|it| it.runs()));
+                owed.add(paid.runs());
             }
             let (sha256, content) = (file.sha256, file.content());
             let name = file.names.last().cloned().unwrap_or_default();
-            self.add_debt(Debt { source, name, sha256, content, at: now, owed, lost: Times::default(), is_back });
+            self.add_debt(Debt { source, name, sha256, content, at: now, owed, is_back, ..Debt::default() });
         }
+    }
+
+    /// Version 3 did not note which files paid. So any that it listed may have paid for any of its source's replaced files.
+    fn unnoted_payments(&mut self, source: &Source, file: &FileFacts) -> Times {
+        let (window_s, Coverage { replaced, payers_noted_from, .. }) = (self.table.window_s, self.coverage_mut());
+        let is_older = file.parts().any(|it| payers_noted_from.is_none_or(|from| it.head.added_at < from));
+        let unnoted = replaced.iter().filter(|it| is_older && it.has_payers.is_none() && it.source == *source);
+        let mut times = Times::default();
+        for sha256 in Vec::from_iter(unnoted.map(|it| it.sha256).filter(|&it| it != file.sha256).unique()) {
+            let Some(place) = self.find(source, sha256) else { continue };
+            let old = self.file_at(place);
+            let parts = old.parts().filter(|it| it.rows > 0 && !self.is_expired(it.window));
+            times.add(parts.map(|it| time_of(it.window, window_s)));
+        }
+        times
     }
 
     /// Or had, before they were written off or expired.
@@ -241,6 +270,17 @@ impl TableData {
             {
                 not_one(text, &[&[debt], &paid[..]].concat())
             }
+            [debt]
+                if payer.has_paid
+                    && replaced.len() >= REPLACED_FILES_MAX
+                    && paid.is_empty()
+                    && !debt.has_digest(text) =>
+            {
+                format!(
+                    "these files may have replaced an earlier {text:?}. If they replace {} too, give its digest",
+                    debt.describe()
+                )
+            }
             [] if debts.is_empty() => format!(
                 "no window waits for a file in place of {text:?}. If that still counts, run `table withdraw` first. Otherwise \
                  leave out --replaces"
@@ -254,7 +294,8 @@ impl TableData {
             [debt @ &Debt { sha256, .. }] => {
                 let times = debt.owed.runs().chain(debt.lost.runs()).collect();
                 replaced.drain(..replaced.len().saturating_sub(REPLACED_FILES_MAX - 1));
-                replaced.push(Debt { owed: Times::default(), lost: Times::default(), ..debt.clone() });
+                let has_payers = rules.has(Rule::PinnedDoubts).then_some(true);
+                replaced.push(Debt { owed: Times::default(), lost: Times::default(), has_payers, ..debt.clone() });
                 self.end_debts(|it| (&it.source, it.sha256) == (source, sha256));
                 return Ok(times);
             }

@@ -434,10 +434,16 @@ impl TableData {
     pub fn take_in(&mut self, intake: Intake, rules: Rules, now: Position) -> Verdict {
         match intake {
             Intake::OpenSpool { node, folders, holds_files, grid, has_stood_alone, ids } => {
+                let all_ids = ids.clone().filter(|_| rules.has(Rule::PinnedDoubts) && !self.takes_only_announced());
+                if let Some(ids) = &all_ids {
+                    self.check_sources(&Vec::from_iter(folders.keys().map(|name| Source::new(node, name))))?;
+                    self.note_lost_undecided(node, ids, now);
+                }
                 let sources = match self.takes_only_announced() {
                     true => self.open_announced_spool(node, &folders, rules),
                     false => self.open_spool(node, &folders, holds_files, has_stood_alone, rules)?,
                 };
+                all_ids.iter().for_each(|ids| self.note_undecided(node, ids));
                 ids.filter(|_| rules.has(Rule::OwedReceipts))
                     .into_iter()
                     .for_each(|ids| self.note_folders(node, ids, rules, now));

@@ -49,7 +49,8 @@ impl TableData {
         let times = Times::from_iter(with_rows.map(|&(window, _)| time_of(window, window_s)));
         self.coverage_mut().loaded.add(times.runs());
         if rules.has(Rule::PinnedDoubts) {
-            self.note_outages_beside(&times);
+            self.note_outages_beside(&times, now);
+            self.coverage_mut().payers_noted_from.get_or_insert(now);
         }
         let notes_payers = !replaced.is_empty() && rules.has(Rule::PinnedDoubts);
         let files = BTreeSet::from_iter(deliveries.iter().filter(|_| notes_payers).map(|it| it.sha256));

@@ -41,10 +41,12 @@ impl TableData {
 }
 
 impl Input {
-    /// Whether a job read a window whose word a withdrawal has taken since.
+    /// Whether a job read a window whose word a withdrawal has taken since, or that has become a gap between loads.
     pub fn has_lost_cover(&self, table: &str, reading: &Reading, windows: &BTreeSet<Window>) -> bool {
         let data = self.legacies.get(table).or(self.tables.get(table));
-        data.filter(|it| self.rules.has(Rule::LoadSpans) && !it.losses.is_empty()).is_some_and(|data| {
+        let may_have =
+            |it: &TableData| !it.losses.is_empty() || (it.lost_covers.is_some() && self.rules.has(Rule::PinnedDoubts));
+        data.filter(|_| self.rules.has(Rule::LoadSpans)).filter(|it| may_have(it)).is_some_and(|data| {
             windows.iter().filter_map(|&it| data.cover_lost_at(reading.table, it)).any(|at| at > reading.position)
         })
     }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use minicbor::{Decode, Encode};
 use xorcast_model::{NodeId, Window};
 
-use crate::source::Standing;
+use crate::source::{SourceFacts, Standing};
 use crate::table::TableData;
 use crate::window::Voucher;
 use crate::{Line, Position, Rule, Rules, Source};
@@ -32,16 +32,74 @@ pub struct KnownFolder {
     /// Its source was stopped, and has delivered nothing since. So it may have been removed on purpose.
     #[cbor(n(2), default)]
     pub is_retired: bool,
+    /// The ID of the table's folder, while this one is undecided. From version 4 on.
+    #[n(3)]
+    parent: Option<u64>,
+}
+
+impl SourceFacts {
+    fn folder_on(&self, node: NodeId) -> Option<&KnownFolder> {
+        self.folder.as_ref().or_else(|| self.folders.as_ref()?.get(&node))
+    }
+
+    fn set_folder(&mut self, source: &Source, node: NodeId, folder: Option<KnownFolder>) {
+        match (source.node, folder) {
+            (Some(_), folder) => self.folder = folder,
+            (None, Some(folder)) => _ = self.folders.get_or_insert_default().insert(node, folder),
+            (None, None) => self.folders.iter_mut().for_each(|it| _ = it.remove(&node)),
+        }
+    }
+
+    /// An undecided folder that had files, and has not merely been removed from the table's own.
+    pub(crate) fn was_lost_on(&self, node: NodeId) -> bool {
+        self.folder_on(node).is_some_and(|it| it.parent.is_some() && it.replaced.is_some())
+    }
 }
 
 impl TableData {
+    fn undecided_on(&self, node: NodeId) -> Vec<(Source, bool)> {
+        let all = self.sources_of(Some(node)).chain(self.sources_of(None));
+        Vec::from_iter(all.filter_map(|(source, facts)| match &facts.standing {
+            Standing::Undecided(boxes) => Some((source.clone(), *boxes.get(&node)?)),
+            _ => None,
+        }))
+    }
+
+    /// Call it before the folders that have gone are forgotten, and before any becomes a source.
+    pub fn note_lost_undecided(&mut self, node: NodeId, ids: &FolderIds, now: Position) {
+        for (source, _) in self.undecided_on(node) {
+            let facts = self.source_mut(&source);
+            let is_lost = |it: &&KnownFolder| {
+                let differs = |name: &str, id| ids.by_source.get(name).is_some_and(|&it| Some(it) != id);
+                it.replaced.is_none() && (differs(Source::SPOOL, it.parent) || differs(&source.name, Some(it.id)))
+            };
+            if let Some(known) = facts.folder_on(node).filter(is_lost) {
+                let lost = KnownFolder { replaced: Some((now, ids.now_unix_ms)), ..known.clone() };
+                facts.set_folder(&source, node, Some(lost));
+            }
+        }
+    }
+
+    /// One without files has nothing to lose.
+    pub fn note_undecided(&mut self, node: NodeId, ids: &FolderIds) {
+        for (source, has_files) in self.undecided_on(node) {
+            let both = ids.by_source.get(&source.name).zip(ids.by_source.get(Source::SPOOL)).filter(|_| has_files);
+            let known =
+                both.map(|(&id, &parent)| KnownFolder { id, replaced: None, is_retired: false, parent: Some(parent) });
+            let facts = self.source_mut(&source);
+            if !facts.was_lost_on(node) {
+                facts.set_folder(&source, node, known);
+            }
+        }
+    }
+
     pub fn note_folders(&mut self, node: NodeId, ids: FolderIds, rules: Rules, now: Position) {
         for (name, id) in ids.by_source {
             let source = Source::new(node, &name);
             let Some(facts) = self.sources.get_mut(&source).filter(|it| it.standing == Standing::Feeding) else {
                 continue;
             };
-            let new = KnownFolder { id, replaced: None, is_retired: false };
+            let new = KnownFolder { id, replaced: None, is_retired: false, parent: None };
             let known = match source.node {
                 Some(_) => facts.folder.get_or_insert(new.clone()),
                 None if rules.has(Rule::DeclaredSources) => {
@@ -84,8 +142,7 @@ impl TableData {
     }
 
     fn voucher_by_folder(&self, source: &Source, window: Window) -> Voucher {
-        let folder =
-            self.sources.get(source).and_then(|it| it.folder.as_ref().or_else(|| it.folders.as_ref()?.get(&it.via?)));
+        let folder = self.sources.get(source).and_then(|it| it.folder_on(source.node.or(it.via)?));
         let replaced = folder.and_then(|it| it.replaced);
         let Some((replaced_at, unix_ms)) = replaced else { return Voucher::Receipt };
         // Such a file holds its window back until a receipt names it, which shows that the collector has kept its list.

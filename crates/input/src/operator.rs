@@ -156,7 +156,7 @@ impl TableData {
         let is_on_calendar = |window: &Window| window.start_unix_s.checked_rem(self.table.window_s.into()) == Some(0);
         let recorded = only.filter(|it| is_on_calendar(it) || self.windows.contains_key(it));
         for (source, facts) in chosen {
-            self.source_mut(&source).stream.iter_mut().for_each(|stream| stream.accept_loss(only, before));
+            self.source_mut(&source).stream.iter_mut().for_each(|stream| stream.accept_loss(only, before, rules));
             if let Some(window) = recorded {
                 if !self.windows.contains_key(&window) {
                     self.renew(window, true);

@@ -30,7 +30,6 @@ impl TableData {
         facts.receipts = Some(facts.receipts.map_or((window, window), |it| (it.0.min(window), it.1.max(window))));
         facts.resumed_with.get_or_insert(window);
         self.renew(window, true);
-        self.end_outage_for(window);
         let voucher = self.voucher_by_receipt(source, window, &files, rules);
         let mut named = BTreeMap::<_, Vec<_>>::new();
         files.into_iter().unique().for_each(|(sha256, name)| named.entry(sha256).or_default().push(name));
@@ -54,6 +53,7 @@ impl TableData {
             self.note_news(window, rules, now);
             self.end_excuses(source, window);
         }
+        self.end_outage_for(window);
     }
 
     fn end_excuses(&mut self, source: &Source, window: Window) {

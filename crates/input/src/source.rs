@@ -402,7 +402,7 @@ impl TableData {
         let archives = self.sources_of(Some(node)).filter(|(source, facts)| is_spent(facts) && is_gone(source));
         Vec::from_iter(archives.map(|(source, _)| source.clone())).iter().for_each(|it| _ = self.sources.remove(it));
         let known = self.sources_of(Some(node)).chain(self.sources_of(None));
-        let gone = known.filter(|(source, facts)| facts.is_undecided() && is_gone(source));
+        let gone = known.filter(|(source, facts)| facts.is_undecided() && is_gone(source) && !facts.was_lost_on(node));
         for source in Vec::from_iter(gone.map(|(source, _)| source.clone())) {
             if let Standing::Undecided(boxes) = &mut self.source_mut(&source).standing {
                 boxes.remove(&node);
@@ -430,7 +430,8 @@ impl Input {
 
     /// Every box that the table has heard of, whether or not it still feeds.
     pub fn known_feeders(&self, table: &str) -> Vec<NodeId> {
-        self.sources(table).filter_map(|(_, facts)| facts.via).sorted().dedup().collect()
+        let holders = self.sources(table).flat_map(|(_, facts)| &facts.stream).flat_map(|it| it.holders.keys());
+        self.sources(table).filter_map(|(_, facts)| facts.via).chain(holders.copied()).sorted().dedup().collect()
     }
 
     /// The boxes with a source that has sent no receipt for any window before `end`.

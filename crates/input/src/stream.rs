@@ -130,6 +130,9 @@ pub struct Stream {
     /// No row that it wrote under version 1 is later. Version 3 notes that when it first hears of such a stream.
     #[n(13)]
     version_1_through_unix_ms: Option<i64>,
+    /// An operator has answered for a loss. From version 4 on.
+    #[n(14)]
+    has_accepted_loss: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -235,6 +238,7 @@ impl Stream {
     }
 
     fn note_loss(&mut self, unix_ms: i64, lead_ms: i64, rules: Rules) {
+        self.has_accepted_loss = None;
         self.distrust_before(unix_ms.saturating_add(self.lead_ms.map_or(lead_ms, |it| it.max(lead_ms))));
         if rules.has(Rule::StreamFronts) && self.stopped_unix_ms.is_none() {
             (self.lost_rows_unix_ms, self.loss_accepted_before) = (self.lost_rows_unix_ms.max(Some(unix_ms)), None);
@@ -248,7 +252,10 @@ impl Stream {
 
     /// An operator's word on a window that the loss holds back shows that it is known. One on those `before` a time may be the
     /// table's own, which leaves time to send the later ones again.
-    pub(crate) fn accept_loss(&mut self, window: Option<Window>, before: Window) {
+    pub(crate) fn accept_loss(&mut self, window: Option<Window>, before: Window, rules: Rules) {
+        if self.lost_rows_unix_ms.is_some() && rules.has(Rule::PinnedDoubts) {
+            self.has_accepted_loss = Some(true);
+        }
         match window {
             Some(window) if self.may_have_lost_rows_of(window) => self.lost_rows_unix_ms = None,
             None if self.lost_rows_unix_ms.is_some() => {
@@ -338,12 +345,23 @@ impl Stream {
     }
 
     pub(crate) fn obstacle(&self, window: Window, window_s: u32) -> Option<Unvouched> {
+        self.obstacle_if_trusted(self.trusted_from_unix_ms, window, window_s)
+    }
+
+    /// Whether no box holds rows of the window, and none has lost any that an operator has yet to answer for.
+    pub(crate) fn has_nothing_more_of(&self, window: Window, window_s: u32) -> bool {
+        let trusted_from = self.trusted_from_unix_ms.filter(|_| self.has_accepted_loss.is_none());
+        matches!(self.obstacle_if_trusted(trusted_from, window, window_s), None | Some(Unvouched::Gap))
+            && !self.may_have_lost_rows_of(window)
+    }
+
+    fn obstacle_if_trusted(&self, from_unix_ms: Option<i64>, window: Window, window_s: u32) -> Option<Unvouched> {
         let Some(due_unix_ms) = self.patience.due_unix_ms(window, window_s) else { return Some(Unvouched::Undeclared) };
         let start_unix_ms = window.start_unix_s.saturating_mul(1000);
         // No earlier row shows that the source was heard before its first.
         let lead_ms = |first| if Some(first) == self.began_unix_ms { self.patience.silence_ms() } else { 0 };
         let covers = |(first, _): (i64, i64)| first.saturating_sub(lead_ms(first)) <= start_unix_ms;
-        if Some(start_unix_ms) < self.trusted_from_unix_ms {
+        if Some(start_unix_ms) < from_unix_ms {
             Some(Unvouched::Untrusted)
         } else if self.passed_unix_ms < Some(due_unix_ms) {
             Some(Unvouched::NotPassed)

@@ -37,7 +37,7 @@ impl TableData {
         })
     }
 
-    fn match_file(&self, file: &FileFacts, window: Window, text: &str) -> Match {
+    fn match_file(&self, file: &FileFacts, window: Window, text: &str, rules: Rules) -> Match {
         let answers = |name: &String| answers_to(text, name, file);
         let parts = Vec::from_iter(file.parts().filter(|it| it.window == window && !self.expiries.has_taken(it)));
         let claimed = Vec::from_iter(file.claims.iter().filter(|it| it.window == window).flat_map(|it| &it.names));
@@ -62,7 +62,13 @@ impl TableData {
         if !is_concerned || !names.any(answers) {
             return Match::default();
         }
-        Match { counts: file.progress != Progress::Withdrawn, was_withdrawn: file.progress == Progress::Withdrawn }
+        // Results may hold a twin that was written off before the others were withdrawn.
+        let is_left = |it: &Part| it.head.is_written_off && it.head.withdrawn_at.is_none() && answers(&it.head.name);
+        let has_twin = rules.has(Rule::PinnedDoubts) && file.route == Route::Pushed && parts.iter().any(is_left);
+        Match {
+            counts: file.progress != Progress::Withdrawn || has_twin,
+            was_withdrawn: file.progress == Progress::Withdrawn,
+        }
     }
 
     pub fn withdraw(&mut self, whom: &Whom, window: Window, text: &str, rules: Rules, now: Position) -> Verdict {
@@ -117,7 +123,7 @@ impl TableData {
         check_name("a file's name", text)?;
         let (mut meant, mut has_withdrawn_namesake) = (Vec::new(), false);
         for (place, file) in self.files_of(whom, window) {
-            let Match { counts, was_withdrawn } = self.match_file(&file, window, text);
+            let Match { counts, was_withdrawn } = self.match_file(&file, window, text, rules);
             has_withdrawn_namesake |= was_withdrawn && !counts;
             meant.extend(counts.then_some((place, file)));
         }
@@ -249,7 +255,7 @@ impl TableData {
             .for_each(|other| self.suspect(other, NAMED_AS_UNSEEN.into(), rules, now));
         self.suspect_copies(place, &file, rules, now);
         if self.coverage.is_some() {
-            self.take_back_rows(&file, &self.equals_of(place, &file, file.row_digest), now);
+            self.take_back_rows(&file, &self.equals_of(place, &file, file.row_digest), rules, now);
         }
     }
 
@@ -306,7 +312,7 @@ impl Files<'_> {
         let files = || data.files_of(whom, window).map(|(_, file)| file);
         let alike = files().filter(|it| it.parts().any(|part| part.window == window));
         let text = match alike.filter(|it| is_its_content(it) || it.names.iter().any(is_its_end)).exactly_one() {
-            Ok(file) if files().all(|it| data.match_file(&it, window, &text) == Match::default()) => {
+            Ok(file) if files().all(|it| data.match_file(&it, window, &text, self.rules) == Match::default()) => {
                 file.sha256.to_string()
             }
             _ => text.clone(),

@@ -114,7 +114,10 @@ impl Twin {
                 let paid = self.debts.keys().filter(|it| span.contains(&it.1) && !self.is_back(it.0));
                 Vec::from_iter(paid.copied()).iter().for_each(|it| _ = self.debts.remove(it));
             }
-            Step::Withdraw(file) if self.listed.remove(&file).is_some() => self.owe(file),
+            Step::Withdraw(file) if self.listed.remove(&file).is_some() => {
+                self.note_outages(|stretch| stretch.clone().any(|it| file.has(it)));
+                self.owe(file)
+            }
             Step::Keep(window) => {
                 for (&file, is_in_doubt) in self.listed.iter_mut().filter(|it| it.0.has(window) && *it.1) {
                     *is_in_doubt = false;
@@ -154,10 +157,14 @@ impl Twin {
         }
         let was_withdrawn = !self.ever_loaded.insert(file);
         self.listed.entry(file).or_insert(was_withdrawn);
+        self.note_outages(|stretch| file.has(stretch.start - 1) || file.has(stretch.end));
+    }
+
+    fn note_outages(&mut self, is_new: impl Fn(&Range<Window>) -> bool) {
         let loaded = Vec::from_iter(WINDOWS.filter(|&it| self.has_rows(it)));
-        for pair in loaded.windows(2).filter(|it| file.has(it[0]) || file.has(it[1])) {
-            if !(pair[0] + 1..pair[1]).any(|it| self.receipts.contains(&it)) {
-                self.outages.extend(pair[0] + 1..pair[1]);
+        for stretch in loaded.windows(2).map(|pair| pair[0] + 1..pair[1]).filter(is_new) {
+            if !stretch.clone().any(|it| self.receipts.contains(&it)) {
+                self.outages.extend(stretch);
             }
         }
     }

@@ -51,9 +51,17 @@ impl Job {
         self.windows().contains(&listing.window) && !is_left_out && !is_skipped
     }
 
+    fn all_holdings(&self, model: &Model) -> Vec<Listing> {
+        self.windows().into_iter().flat_map(|window| model.holdings(window)).collect()
+    }
+
     fn holdings(&self, model: &Model) -> Vec<Listing> {
-        let all = self.windows().into_iter().flat_map(|window| model.holdings(window));
-        let mut held = Vec::from_iter(all.filter(|it| self.would_read(it)));
+        let all = self.all_holdings(model);
+        // A recovery may have lost the file that it read, and kept the equal one that it left out.
+        if self.was_restored && matches!(self.read, Read::Rows { without: None, .. }) && !self.differs_from(&all) {
+            return all;
+        }
+        let mut held = Vec::from_iter(all.into_iter().filter(|it| self.would_read(it)));
         // The file that it left out may have gone in a recovery, and come again.
         if let Read::Rows { table, skipped: Some(then), .. } = &self.read
             && *table == model.table
@@ -239,7 +247,7 @@ impl Jobs {
                         .count()
                 };
                 let mut withdrawn = listings.iter().filter(|it| model.was_withdrawn(it)).filter(is_news);
-                withdrawn.any(|it| times(it, &job.holdings(model)) < times(it, listings))
+                withdrawn.any(|it| times(it, &job.all_holdings(model)) < times(it, listings))
             }
         }
     }

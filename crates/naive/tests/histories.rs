@@ -40,10 +40,9 @@ fn a_recovery_leaves_no_copy_of_withdrawn_bytes_out_of_doubt() {
     assert_eq!(failures([74_012_145]), [None]);
 }
 
-/// It was filled again without a file that came after its result. That result stays outdated, and `doctor` does not name it.
 #[test]
-fn known_issue_a_window_that_is_refilled_short_can_keep_an_outdated_result() {
-    assert_eq!(failures([74_044_709, 74_054_357, 74_073_183, 74_079_362]), [Some(Kind::Progress); 4]);
+fn an_outdated_result_whose_window_was_refilled_short_is_named() {
+    assert_eq!(failures([74_044_709, 74_054_357, 74_073_183, 74_079_362]), [None; 4]);
 }
 
 /// After an expiry and a write-off, or once a file that the job left out has been read again or doubted, and taken out.
@@ -58,10 +57,10 @@ fn known_issue_a_file_that_comes_back_after_a_recovery_can_await_a_receipt_that_
     assert_eq!(failures([74_027_457]), [Some(Kind::Wholeness)]);
 }
 
-/// A box was stopped, denied a folder and fell silent. The log refuses each job, as its window is empty.
+/// A box was stopped, denied a folder and fell silent.
 #[test]
-fn known_issue_the_scheduler_can_ask_for_an_empty_window_again_and_again() {
-    assert_eq!(failures([75_025_325]), [Some(Kind::Progress)]);
+fn the_scheduler_asks_for_no_empty_window_that_the_log_refuses() {
+    assert_eq!(failures([75_025_325]), [None]);
 }
 
 #[test]
@@ -107,13 +106,20 @@ fn a_withdrawal_of_a_written_off_file_is_recalled_and_an_expired_twin_keeps_its_
     assert_eq!(failures([75_007_649, 92_005_179, 77_005_711]), [None; 3]);
 }
 
-/// In none of them does a result have other rows than its window. In this order:
-/// - A pushed file is replaced by its spooled copy on a segment that the job left out. The model calls that a withdrawal.
-/// - After two recoveries, the model calls a job outdated that left out one of two equal files.
-/// - After a recovery, the log calls a result void whose flawed file was dismissed and has come again.
-/// - A second withdrawal finds only a written-off twin and changes nothing, so it does not refuse a push that it overtook.
+/// In one, a push is replaced by its copy on a segment that the job left out. In the other, a recovery keeps only the twin
+/// that the job left out.
 #[test]
-fn known_issue_the_model_judges_four_histories_otherwise() {
-    let kinds = [Kind::Withdrawn, Kind::Current, Kind::Withdrawn, Kind::Answer];
-    assert_eq!(failures([77_016_131, 78_016_821, 92_004_933, 110_009_772]), kinds.map(Some));
+fn a_job_is_not_blamed_for_rows_that_its_window_still_has_in_a_file_that_it_left_out() {
+    assert_eq!(failures([77_016_131, 78_016_821]), [None; 2]);
+}
+
+#[test]
+fn a_twin_that_was_written_off_can_be_withdrawn_after_the_other() {
+    assert_eq!(failures([110_009_772]), [None]);
+}
+
+/// Its flawed file was dismissed, and has come again.
+#[test]
+fn known_issue_after_a_recovery_a_result_can_be_called_void_though_it_has_the_right_rows() {
+    assert_eq!(failures([92_004_933]), [Some(Kind::Withdrawn)]);
 }

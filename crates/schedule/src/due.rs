@@ -218,7 +218,12 @@ impl Outlook<'_> {
         }
         let doubts = history.jobs.first().and_then(|last| self.state.lasting_doubts(last));
         let gaps = Gaps { doubts, ..self.state.gaps_in(&query.tables, &windows, range, true) };
-        let reason = self.reason(closed, &query, &gaps).filter(|_| !input.is_empty() || gaps.is_empty())?;
+        // The log takes no job over an empty window on which nobody has spoken, even if nobody owes it.
+        let is_vouched_for = |it: &String| {
+            range.is_some() || schedule_behind(it).is_some() || self.state.input().window(it, window).is_vouched_for
+        };
+        let is_vouched_empty = || gaps.is_empty() && query.tables.iter().any(is_vouched_for);
+        let reason = self.reason(closed, &query, &gaps).filter(|_| !input.is_empty() || is_vouched_empty())?;
         let (result, is_late) = (history.result(), self.is_late(closed.of, window));
         let obstacles = self.obstacles(&query.tables, window, self.state.with_forecasts(name, window, range).as_ref());
         let skips_slow = reason != Reason::Behind && self.may_skip_slow(&obstacles, result, is_late);

@@ -124,10 +124,14 @@ impl Folder {
             scan.entries.retain(|entry| entry.folder.source != self.source);
         }
         // After the listing, so that no entry of a new folder passes for one of the old.
-        let inner = scan.folders.keys().filter(|it| sources.contains(*it)).map(|it| (it, self.path.join(it)));
-        for (source, path) in inner.chain([(&self.source, self.path.clone())]) {
-            scan.ids.insert(source.clone(), self.id_of(&path)?);
+        for name in scan.folders.keys().filter(|it| sources.contains(*it) || !scan.links.contains(it)) {
+            match self.id_of(&self.path.join(name)) {
+                // What may be an archive must not hold up the sources.
+                Err(_) if !sources.contains(name) => {}
+                id => _ = scan.ids.insert(name.clone(), id?),
+            }
         }
+        scan.ids.insert(self.source.clone(), self.id_of(&self.path)?);
         Ok(scan)
     }
 

@@ -67,3 +67,19 @@ fn it_owes_a_window_that_was_not_final_yet_though_a_later_one_was() {
     apply(&mut state, [0, 2].into_iter().flat_map(|index| vouched(nth(index), index as u64)));
     assert_eq!(finals(&mut state), [false, true, false]);
 }
+
+#[test]
+fn nor_does_it_owe_those_that_became_final_in_a_batch() {
+    let mut state = after((0..3).flat_map(|index| vouched(nth(index), index as u64)).chain([load(nth(0))]));
+    let finished = |window| {
+        let (windows, schedule) = ([window].into(), Some("load".into()));
+        let submission = Submission { windows, schedule, ..submission(&scheduled_id("load", window, 1)) };
+        let read = state.pin_digest(&submission).unwrap();
+        Finished { submission, read, output_bytes: 1, conflicting_rows: 0, yardstick: None }
+    };
+    let (jobs, members) = ([0, 1].map(nth).map(finished).into(), [0, 1].map(|it| (nth(it), 1)).into());
+    let volume = Volume { id: 0, schedule: "load".into(), members, weight: 0, objects: vec![object(1 << 20)] };
+    let batch = Command::CommitBatch(state.batch(state.position(), volume, jobs, 0));
+    apply(&mut state, [batch, intake(Intake::StartFeeding { source: newcomer(), by: Stamp::default() })]);
+    assert_eq!(finals(&mut state), [true, true, false]);
+}

@@ -141,3 +141,11 @@ fn later_rows_do_not_make_up_for_a_file_that_was_written_off_but_that_file_does(
     apply(&mut state, [push(nth(1), File { objects: vec![object(9)], ..file(0, 1) })]);
     assert!(!state.lacks_input_of(&result));
 }
+
+#[test]
+fn a_gap_in_the_lookback_is_named_and_not_the_window_that_reads_it() {
+    let files = vec![delivery("@load", vec![(nth(1), file(0, 1))])];
+    let mut state = after([intake(Intake::Load { files, by: Stamp::default() }), set("s", &[TABLE], nth(1), 900, 900)]);
+    run(&mut state, "s", nth(1));
+    assert_eq!(troubles(&state), [(nth(1), TroubleKind::Sourceless(TABLE.into(), Some(nth(0))))]);
+}

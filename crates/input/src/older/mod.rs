@@ -26,5 +26,8 @@ impl Input {
             self.tables[&name].fit_sources(self.rules);
             self.tables[&name].note_nameless_looks();
         }
+        for name in self.names_where(|data| self.rules.has(Rule::PinnedDoubts) && data.has_unexamined_loads()) {
+            self.tables[&name].note_earlier_outages();
+        }
     }
 }

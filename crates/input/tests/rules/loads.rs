@@ -479,14 +479,56 @@ fn corrections_on_both_sides_of_a_receipt_leave_no_gap() {
 }
 
 #[test]
-fn known_issue_loads_that_fill_one_collectors_outage_have_no_gap_while_another_delivers() {
-    let receipts = [("@c", 0), ("@other", 2)].map(|(source, it)| receipt_via(BOX, source, nth(it), &[]));
-    let state = after(receipts.into_iter().chain([load(vec![loaded(1, &[1]), loaded(2, &[3])]), give_up_all("@c")]));
-    assert!(whole(&state).contains(&2));
+fn loads_that_fill_one_collectors_outage_have_a_gap_though_another_delivers() {
+    let [own, other] = ["@c", "@other"].map(|source| move |it| receipt_via(BOX, source, nth(it), &[]));
+    let loads = load(vec![loaded(1, &[1]), loaded(2, &[4])]);
+    let mut state = after([own(0), other(0), other(2), loads.clone(), give_up_all("@c"), other(3)]);
+    assert_eq!(state.gaps_of_loads(TABLE), [nth(2)..nth(4)]);
+    apply(&mut state, [own(2)]);
+    assert_eq!([2, 3].map(|it| whole(&state).contains(&it)), [true, false]);
+    // These are corrections, on both sides of windows that are final.
+    assert!(after([own(0), other(0), other(2), give_up_all("@c"), loads]).gaps_of_loads(TABLE).is_empty());
 }
 
 #[test]
-fn known_issue_a_replacement_from_before_version_4_goes_on_paying_once_it_is_withdrawn() {
+fn an_outage_has_a_gap_where_its_load_was_replaced_by_one_of_another_time() {
+    let around = [0, 5].map(|it| receipt_via(BOX, "@c", nth(it), &[]));
+    let mut state = after(around.into_iter().chain([load(Vec::from([1, 2, 3].map(|it| loaded(it, &[it as _]))))]));
+    apply(&mut state, [withdraw_loaded(2, 2), replacing("2.csv", vec![loaded(4, &[0])]), give_up_all("@c")]);
+    assert_eq!(state.gaps_of_loads(TABLE), [nth(2)..nth(3)]);
+}
+
+#[test]
+fn a_result_of_an_excused_window_is_void_while_later_loads_make_it_a_gap() {
+    let mut state = after([0, 4].map(|it| receipt_via(BOX, "@c", nth(it), &[])).into_iter().chain([give_up_all("@c")]));
+    let windows = [nth(2)].into();
+    let reading = state.read(TABLE, &windows, &std::collections::BTreeSet::new(), 0).unwrap();
+    apply(&mut state, [load(vec![loaded(1, &[1]), loaded(3, &[3])])]);
+    assert!(state.has_lost_cover(TABLE, &reading, &windows));
+    apply(&mut state, [give_up_all("@load")]);
+    assert!(!state.has_lost_cover(TABLE, &reading, &windows));
+}
+
+#[test]
+fn a_query_is_told_of_a_gap_after_its_neighbours_have_expired() {
+    let state = after([load(vec![loaded(1, &[1]), loaded(3, &[3])]), expire(0), expire(10_000_000)]);
+    assert!(state.window(TABLE, nth(3)).is_expired);
+    assert_eq!(state.windows_needed(TABLE, nth(2)..nth(3), nth(9)).unwrap().unloaded, Some(nth(2)));
+}
+
+#[test]
+fn an_outage_that_was_loaded_before_version_4_has_its_gap() {
+    let mut state = after([]);
+    state.input.set_rules(Rules::V3);
+    apply(&mut state, [0, 5].map(|it| receipt_via(BOX, "@c", nth(it), &[])));
+    apply(&mut state, [load(vec![loaded(1, &[1]), loaded(3, &[3])])]);
+    state.input.set_rules(Rules::V4);
+    apply(&mut state, [give_up_all("@c")]);
+    assert_eq!(state.gaps_of_loads(TABLE), [nth(2)..nth(3)]);
+}
+
+#[test]
+fn a_replacement_from_before_version_4_pays_no_longer_once_it_is_withdrawn() {
     let mut state = after([]);
     state.input.set_rules(Rules::V3);
     apply(
@@ -494,8 +536,50 @@ fn known_issue_a_replacement_from_before_version_4_goes_on_paying_once_it_is_wit
         [load(vec![loaded(1, &[1, 2])]), withdraw_loaded(1, 1), replacing("1.csv", vec![loaded(2, &[1])])],
     );
     state.input.set_rules(Rules::V4);
+    apply(&mut state, [load(vec![loaded(3, &[3])]), withdraw_loaded(3, 3)]);
+    assert_eq!(in_debt(&state), [3]);
     apply(&mut state, [withdraw_loaded(2, 1)]);
-    assert_eq!(in_debt(&state), [1]);
+    assert_eq!(in_debt(&state), [1, 2, 3]);
+    apply(&mut state, [replacing("2.csv", vec![loaded(4, &[1])])]);
+    assert_eq!(in_debt(&state), [3]);
+}
+
+#[test]
+fn a_load_that_is_repeated_after_its_debt_was_forgotten_pays_no_namesake() {
+    let export = |id, window| vec![named(loaded(id, &[window]), "export.csv")];
+    let withdraw = |window| {
+        let (whom, file) = (Whom::Source(Source::named("@load")), "export.csv".into());
+        intake(Intake::Withdraw { whom, window: nth(window), file, by: Stamp::default() })
+    };
+    let mut state = after([load(export(1, 1)), withdraw(1), replacing("export.csv", export(2, 1))]);
+    apply(&mut state, [load(vec![loaded(10, &[3])])]);
+    for id in 10..1_034 {
+        apply(&mut state, [withdraw_loaded(id, 3), replacing(&format!("{id}.csv"), vec![loaded(id + 1, &[3])])]);
+    }
+    apply(&mut state, [load(export(3, 2)), withdraw(2)]);
+    assert!(state.apply(replacing("export.csv", export(2, 1))).is_err());
+    assert_eq!(in_debt(&state), [2]);
+    apply(&mut state, [replacing(&sha256(3).to_string(), export(2, 1))]);
+    assert!(in_debt(&state).is_empty());
+}
+
+#[test]
+fn a_new_source_owes_no_empty_window_that_was_final() {
+    let stated = intake(Intake::VouchForSpan { span: nth(0)..nth(4), by: Stamp::default() });
+    let mut state = after([load(vec![loaded(1, &[0, 3])]), stated]);
+    state.input.note_final(TABLE, nth(0)..nth(2), 10);
+    apply(&mut state, [start_feeding(BOX, "@c")]);
+    state.input.note_final(TABLE, nth(2)..nth(3), 20);
+    assert_eq!(whole(&state), [0, 1]);
+}
+
+#[test]
+fn a_collectors_first_window_that_was_excused_and_final_does_not_become_a_gap() {
+    let mut state = after([load(vec![loaded(1, &[0])]), intake(Intake::Deliver(spooled("@c", 2, &[nth(1)])))]);
+    apply(&mut state, [give_up_all("@c")]);
+    state.input.note_final(TABLE, nth(0)..nth(2), 10);
+    apply(&mut state, [receipt_via(BOX, "@c", nth(3), &[])]);
+    assert_eq!(state.gaps_of_loads(TABLE), [nth(2)..nth(3)]);
 }
 
 #[test]

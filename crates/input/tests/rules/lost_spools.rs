@@ -76,9 +76,28 @@ fn neither_an_earlier_stop_nor_a_file_that_ends_in_the_next_window_hides_the_los
     }
 }
 
+/// The table's folder, and perhaps one inside it without a receipt.
+fn undecided(table_id: u64, north: Option<(u64, bool)>) -> Command {
+    let contents = Folder { has_files: north.is_some_and(|it| it.1), has_receipt: false };
+    let mut command = open_with(0, &Vec::from_iter(north.map(|_| "north")), contents, false);
+    let Command::Intake { intake: Intake::OpenSpool { ids, .. }, .. } = &mut command else { unreachable!() };
+    let by_source = north.map(|it| ("north".into(), it.0)).into_iter().chain([(Source::SPOOL.into(), table_id)]);
+    *ids = Some(FolderIds { by_source: by_source.collect(), now_unix_ms: NEXT.start_unix_s * 1000 });
+    command
+}
+
 #[test]
-fn known_issue_a_folder_that_is_lost_before_its_first_receipt_needs_no_operators_word() {
-    let undecided = open_with(0, &["north"], Folder { has_files: true, has_receipt: false }, false);
-    let state = after([undecided, folder("north", 2)].into_iter().chain(sent(BOX, "north", 1)));
-    assert_eq!(lacks(&state), "");
+fn a_folder_that_is_lost_with_its_files_before_its_first_receipt_needs_an_operators_word() {
+    let is_in_doubt = |history: &[Command], id| {
+        let history = history.iter().cloned().chain([folder("north", id)]).chain(sent(BOX, "north", 1));
+        lacks(&after(history)).contains(DOUBT)
+    };
+    let [with_files, empty] = [true, false].map(|it| undecided(7, Some((1, it))));
+    assert!(is_in_doubt(std::slice::from_ref(&with_files), 2));
+    assert!(is_in_doubt(&[with_files.clone(), undecided(7, Some((2, false)))], 2));
+    assert!(!is_in_doubt(std::slice::from_ref(&with_files), 1) && !is_in_doubt(&[empty], 2));
+
+    let waits_for_it = |table_id| lacks(&after([with_files.clone(), undecided(table_id, None)])).contains("north");
+    assert!(waits_for_it(8), "the whole spool was lost");
+    assert!(!waits_for_it(7), "an archive was moved away");
 }

@@ -123,6 +123,25 @@ fn an_operator_can_give_up_a_box_that_held_rows() {
 }
 
 #[test]
+fn a_box_that_holds_rows_can_be_named_after_its_source_has_moved_on() {
+    let state = after([rows(BOX, 1, word(Hold::Rows, 900, 1_000)), rows(OTHER, 2, word(Hold::Rows, 1_001, 2_730))]);
+    assert_eq!(state.known_feeders(TABLE), [BOX, OTHER]);
+}
+
+#[test]
+fn a_stream_owes_the_history_before_it_only_until_its_loss_is_answered() {
+    let (files, by) = (vec![spooled("@load", 9, &[nth(0)])], Stamp::default());
+    let mut state = after([intake(Intake::Load { files, by: by.clone() })]);
+    state.input.note_final(TABLE, nth(0)..WINDOW, 1);
+    let lost = Word { has_lost_rows: true, ..word(Hold::Rows, 1_900, 1_900) };
+    apply(&mut state, [rows(BOX, 1, word(Hold::Rows, 900, DUE_S)), say(BOX, lost)]);
+    assert_eq!(obstacle(&state, nth(0)), Some(Unvouched::Untrusted));
+    let whom = Whom::Source(Source::named(SOURCE));
+    apply(&mut state, [intake(Intake::DeclareLost { whom, window: Some(NEXT), before: NEXT, by })]);
+    assert_eq!(obstacle(&state, nth(0)), None);
+}
+
+#[test]
 fn giving_up_stands_in_for_whatever_is_owed_and_says_so() {
     let mut state = after([rows(BOX, 1, word(Hold::Rows, 900, 1_000)), receipt_via(OTHER, "@south", WINDOW, &[7])]);
     assert!(state.is_overdue(TABLE, NEXT));

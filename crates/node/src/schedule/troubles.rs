@@ -41,10 +41,11 @@ fn describe(Trouble { window, kind, .. }: &Trouble) -> String {
             "the result of window {window} is out of date, and has rows that have since expired or been written off. \
              Deliver those again, or run `schedule backfill` for that window to go without them"
         ),
-        TroubleKind::Sourceless(table) => {
+        TroubleKind::Sourceless(table, gap) => {
+            let gap = gap.unwrap_or(*window);
             format!(
-                "no result is final, since table {table} has no source for window {window}. Have its collectors send receipts, or load \
-                 that window. If nothing is missing, say so with `load --table {table} --from {window} --to END`. If a load is lost, \
+                "no result is final, since table {table} has no source for window {gap}. Have its collectors send receipts, or load \
+                 that window. If nothing is missing, say so with `load --table {table} --from {gap} --to END`. If a load is lost, \
                  run `table declare-lost --table {table} --source @load`, with the loads' source"
             )
         }

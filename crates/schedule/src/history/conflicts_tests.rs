@@ -70,3 +70,18 @@ fn a_result_is_still_provisional_if_a_recovery_loses_only_its_commit() {
     log.apply(Command::Recovery(RecoveryChange::Restore { committed: vec![lost.result("s")], started: Vec::new() }));
     assert!(log.result("s").is_provisional());
 }
+
+#[test]
+fn a_conflict_in_its_forecasts_ends_with_a_later_forecast() {
+    let (mut log, mut set) = (Log::new(1, &[]), setting("s", &[LOAD], 1, 900, 0));
+    let Command::Schedules(ScheduleChange::Set { reach, .. }) = &mut set else { unreachable!() };
+    (reach.lookahead_s, reach.reads_forecasts) = (Some(900), Some(true));
+    log.apply(set);
+    let job = log.start(NOW_UNIX_MS).unwrap();
+    log.apply(commit_with_conflicts(job));
+    log.catch_up(NOW_UNIX_MS);
+    assert!(!log.is_final("s", 1));
+    log.apply(pushing(0, LOAD, 2, 7));
+    log.catch_up(2 * NOW_UNIX_MS);
+    assert!(log.is_final("s", 1));
+}

@@ -206,7 +206,9 @@ async fn revoke(mut authority: Authority, names: &[String]) -> Result<()> {
     let numbers: Vec<_> = names.iter().map(|name| grid.name(departed[name].id)).collect();
     renew_all(authority, format!("revoked {}", names.join(", "))).await?;
     names.iter().zip(numbers).try_for_each(|(name, id)| {
-        print(format_args!("If {name} fed a table, results are provisional until `table stop-feeding --node {id}`."))
+        print(format_args!(
+            "If {name} fed a table or could have, results are provisional until `table stop-feeding --node {id}`."
+        ))
     })
 }
 
