@@ -165,4 +165,7 @@ The log went on while [the leader's other work failed](bugs/unfit-leader-keeps-t
 The first version gave an empty piece of work 5 s on the brief threads. That could not judge the heavy ones, whose queue may take minutes. The link's record of [whether work moves](../crates/net/src/stalls.rs) can, so all four pools are judged by that.
 
 The tester proposed to count the boxes that only the leader sees down. But a leader that can hear and not send sees none down, and with s = 3 a segment of four would never count. So it sends echoes, by segment.
-A voter must reach that segment as promptly as a sound leader reaches its voters. One echo that gets through would not do, since behind a lossy uplink the leader fails and some voter passes by chance.
+A voter must reach that segment as promptly as a sound leader reaches its voters. Behind a lossy uplink the leader could otherwise fail and a voter pass by chance. That is by reasoning: without this condition, 25 simulated runs kept their leader too.
+
+**Still open:** 150 boxes on one core, with a large job by hand, had three leaders in 59 s, on a crowded machine. The first hardly ran, and found a voter that ran on time for the moment. Then the voters heard nothing for 7 to 18 s.
+The simulator did not show it with 24 to 150 boxes and down to 0.005 of a core each, so it has no test.

@@ -52,3 +52,13 @@ throws its work away, and the stand-in stalls too. The orders then take 6 to 12 
 
 Tried: a box that keeps stalling runs all of its link's timeouts two or three times slower. With 1.2 s, 9 and 11 of those 12 results were on time, and with 2.5 s none.
 That is too few runs to change how soon a dead box is found, so it was taken out.
+
+Tried: a box that loses a fifth of its time to stalls gives others its own usual stall more, before it finds them or their segment down, or takes over as monitor. These are seeds 100 to 115:
+
+| Stalls added | On time of 12, with stalls of 0.5, 1.2 and 2.5 s | Scheduled jobs |
+|---|---|---|
+| None | 12, 3, 0 | 19, 23, 28 |
+| One | 12, 2, 0 | 16, 20, 27 |
+| Two | 12, 3, 0 | 16, 21, 26 |
+
+So false verdicts are not what costs the deadlines, and it was not kept. In seed 102 the last files took 4 to 7 s, and each job 9 to 12 s more, half of that in the shuffle. Only fewer steps that wait for every box would help.
