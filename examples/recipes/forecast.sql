@@ -101,9 +101,7 @@ gone AS (
                max(max(due) FILTER (WHERE window_start = window_start())) OVER (PARTITION BY feeder_id) AS due_now
         FROM results.quarters WHERE guests IS NOT NULL OR window_start = window_start() GROUP BY feeder_id, guests)
   WHERE last_heard < window_start() AND due >= coalesce(due_now, 0) GROUP BY 1),
-usual_drops AS (
-  SELECT feeder_id, quantile_disc(dropped_kw, 0.5) AS usual_dropped_kw
-  FROM results.quarters WHERE window_start > window_start() - 96 * INTERVAL '15 minutes' GROUP BY 1)
+usual_drops AS (SELECT feeder_id, quantile_disc(dropped_kw, 0.5) AS usual_dropped_kw FROM results.quarters GROUP BY 1)
 SELECT feeder_id, TIMESTAMP '1970-01-01' + n * INTERVAL '15 minutes' AS for_time,
        round(CASE WHEN is_bridged THEN near_kw ELSE kw END, 3) AS kw,
        round(CASE WHEN is_bridged THEN near_upper_kw ELSE upper_kw END, 3) AS upper_kw,

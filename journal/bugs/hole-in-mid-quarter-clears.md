@@ -6,7 +6,7 @@
 
 **Cause.** Up to a tenth of a meter's readings passed for dropped, and got no allowance.
 
-**Fix.** `dropped_kw` has the peaks for those too. A feeder is allowed what that has beyond its median of the last day. Where nothing is dropped as a rule, that is exact.
+**Fix.** `dropped_kw` has the peaks for those too. A feeder is allowed what that has beyond its median in the forecast's lookback. Where nothing is dropped as a rule, that is exact.
 
 **Test.** `a_short_hole_in_the_middle_of_a_quarter_may_be_late_unless_the_feeder_usually_lacks_as_much` in `crates/query/tests/recipes.rs`.
 

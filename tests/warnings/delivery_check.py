@@ -8,23 +8,30 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import receivers_check as grid
-from receivers_check import (
+from control_room import (
     ALERTMANAGER,
+    HTTP,
+    ROOT,
+    eventually,
+    leader,
+    listed,
+    node,
+    notices,
+    start_receivers,
+    stop,
+    xorcast,
+)
+from receivers_check import (
     ALERTS,
     FEEDERS,
     FINE,
-    HTTP,
     NORTH,
     OVER,
     SHORT,
     SOUTH,
     WEST,
-    eventually,
-    listed,
     loads,
-    node,
     until_firing,
-    xorcast,
 )
 
 ROOM = f"warning set-receiver --name room --url {ALERTMANAGER} --label site=1"
@@ -88,10 +95,10 @@ class Delivery(unittest.TestCase):
         until_firing()
 
     def test_an_islands_warning_outlasts_its_boxes_and_reaches_the_log(self) -> None:
-        own = WEST if grid.leader() < 6 else NORTH
+        own = WEST if leader() < 6 else NORTH
         segment = FEEDERS[own] // 3
         boxes = [node(3 * segment + it)["name"] for it in range(3)]
-        grid.stop("alertmanager", "broker")
+        stop("alertmanager", "broker")
         xorcast(f"cluster fault isolate {segment}")
         self.addCleanup(xorcast, f"cluster fault rejoin {segment}")
         grid.let_island_judge(boxes[2], ALERTS[0], 1)
@@ -107,9 +114,9 @@ class Delivery(unittest.TestCase):
         xorcast("cluster fault restart", boxes[0])
         xorcast(f"cluster fault rejoin {segment}")
         eventually(lambda: is_held(own))
-        grid.start_receivers()
+        start_receivers()
         until_firing(own)
-        eventually(lambda: not list(grid.ROOT.glob("c/data/*/live/warnings")))
+        eventually(lambda: not list(ROOT.glob("c/data/*/live/warnings")))
 
     def test_a_receiver_that_changes_is_closed_out_and_gets_what_is_held(self) -> None:
         loads[SOUTH] = OVER
@@ -135,15 +142,15 @@ class Delivery(unittest.TestCase):
     ) -> None:
         loads[NORTH] = OVER
         until_firing(NORTH)
-        grid.notices.clear()
-        proxy = Proxy([node(8 if grid.leader() < 6 else 2)["name"]])
+        notices.clear()
+        proxy = Proxy([node(8 if leader() < 6 else 2)["name"]])
         self.addCleanup(xorcast, ROOM)
         xorcast(ROOM.replace("9093", str(proxy.server_port)))
         loads[SOUTH] = OVER
         until_firing(NORTH, SOUTH)
         grid.let_windows_pass(1)
         # It is the same Alertmanager, so nothing has ended there.
-        self.assertEqual({it["status"] for it in grid.notices}, {"firing"})
+        self.assertEqual({it["status"] for it in notices}, {"firing"})
         loads.update({NORTH: FINE, SOUTH: FINE})
         until_firing()
 
