@@ -192,6 +192,19 @@ async fn a_segment_that_has_stalled_for_a_moment_is_a_suspect_and_no_more() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn known_issue_stalls_in_quick_succession_make_a_sound_segment_poor() {
+    let site = Site::new(Grid::uniform(3, 6), 1, 20_000_000).await;
+    site.pull(|_| 3).await;
+    let stalls = async {
+        for _ in 0..4 {
+            site.pause_for(6..12, 700).await;
+            sleep(Duration::from_millis(400)).await;
+        }
+    };
+    assert_eq!(tokio::join!(biased; stalls, site.ever_poor(4, false)).1, [1]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_segment_that_stalled_again_and_again_is_not_poor_for_long_and_a_lossy_one_stays_so() {
     for is_lossy in [false, true] {
         let site = Site::new(Grid::uniform(3, 6), 1, 20_000_000).await;
