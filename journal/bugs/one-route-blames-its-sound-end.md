@@ -12,4 +12,4 @@
 
 **Cost.** One more question, or half a second, before a verdict that rests on one route.
 
-**Tried.** Judging that trial by its outcome alone left one wrong verdict in 400. A box that the question has not reached makes no trial, so silence now counts as failing.
+**Tried.** At first one pass cleared the other end for 8 s, which left one wrong verdict in 400. Counting silent boxes as failing did not mend that: the lossy end had passed by chance. A later trial that fails now undoes a pass.

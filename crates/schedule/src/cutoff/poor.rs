@@ -126,9 +126,14 @@ impl Complaints {
         // A box that was silent at the last question has made no trial.
         let waits = &self.waits(Overdue::Unanswered, true) | &self.waits(Overdue::Unanswered, false);
         self.cleared_at.retain(|_, at| now - *at < MEMORY);
-        let tried = self.cross_trials[2].iter().filter(|_| self.follows_a_trial);
-        self.cleared_at
-            .extend(tried.filter(|(end, thirds)| !view.fails_with(**end, thirds, &waits)).map(|it| (*it.0, now)));
+        for (&end, thirds) in self.cross_trials[2].iter().filter(|_| self.follows_a_trial) {
+            // A lossy uplink passes now and then, and the next trial is under way by then.
+            _ = if view.fails_with(end, thirds, &waits) {
+                self.cleared_at.remove(&end)
+            } else {
+                self.cleared_at.insert(end, now)
+            };
+        }
     }
 
     /// Gives the poor segments.
