@@ -9,6 +9,8 @@
 **Fix.** A charter records the growth that it foresaw. It is dealt again once the input is twice that, if a share would not fit its box while half of the segment has none. Input that fits no shares goes to the ordinary stage, as without a charter.
 A share's rows are kept and read in portions of about 1 MiB, which can spill. That also holds for a hot key, which no dealing helps.
 
+Counted from the end of the ingest, the largest box then peaked at 128 and 159 MiB in two runs, against 294. The tester's script counts the ingest too, and still fails in most runs for [another cause](bursts-of-files-fill-a-keeper.md).
+
 **Test.** `a_backlog_after_a_small_first_job_is_dealt_to_all_boxes` in `crates/job/tests/waves/rounds.rs`, and `a_shares_large_layer_is_kept_and_read_in_portions` in `parcels.rs`.
 
 **Cost.** The rows of the first job are shuffled again. A layer is copied once less.

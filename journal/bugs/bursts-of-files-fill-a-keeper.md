@@ -1,6 +1,6 @@
 # A burst of large files can take a small box past its memory
 
-**Found by.** Heap profiles of a backlog on 16 boxes of 128 MiB, which still reached 183 to 227 MiB once [its job was spread](backlog-goes-to-one-box.md).
+**Found by.** Heap profiles of a backlog on 16 boxes of 128 MiB, which still reached 183 to 241 MiB once [its job was spread](backlog-goes-to-one-box.md).
 
 **How it showed.** All boxes took in five files of 3 MB at once, at 1,000 Mbit/s, on a machine that was short of processor time. The peaks came before the job began.
 The four fullest had 75 to 110 MiB of other boxes' chunks, as requests and as the copies that `own_pack` makes of them.
