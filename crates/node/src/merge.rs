@@ -40,7 +40,7 @@ impl Node {
                 engine.rows_to_keep(&definition, &column, &new, &chunks, &mut |piece| Ok(kept.write(&piece)?))?;
             Result::Ok((rows, kept.finish()?))
         };
-        let (kept_rows, path) = self.cpu.heavy(write).await?;
+        let (kept_rows, path) = self.intake.heavy(write).await?;
         files.push(Delivery { name: "unchanged rows".into(), path, content: None }.into());
         // The log refuses this if the table was loaded after `seen`, so that no other change is lost.
         let mut acknowledged = self.load_lookup(who, &table, files, Some(seen)).await?;
