@@ -646,6 +646,22 @@ class Lines(unittest.TestCase):
             senders_check.post("/v1/write?table=wild", body).status_code, 204
         )
 
+    def test_no_column_is_added_that_would_refuse_a_running_sender(self) -> None:
+        columns = "meter VARCHAR, ts TIMESTAMP, rev INT, kw INT"
+        (ROOT / "grown.sql").write_text(
+            f"CREATE TABLE grown ({columns}, PRIMARY KEY (meter, ts)) WITH (version_column = 'rev')"
+        )
+        xorcast("table create --schema grown.sql")
+        line = "grown,meter=a rev=1i,kw=1i,rssi=-70i,pf=1i"
+        self.assertEqual(self.write(line, box=4), 204)
+        add = "ALTER TABLE grown ADD COLUMN pf INT"
+        self.assertIn(
+            'give "rssi",', senders_check.run("table alter --sql", add).stderr
+        )
+        xorcast("table alter --sql", "ALTER TABLE grown SET (ignored_columns = 'rssi')")
+        xorcast("table alter --sql", add)
+        self.assertEqual(self.write(line.removesuffix(",pf=1i"), box=4), 204)
+
     def test_a_file_that_may_misspell_a_reading_is_refused_until_that_is_denied(
         self,
     ) -> None:

@@ -26,7 +26,7 @@ pub struct Beginning {
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
 pub(crate) struct FinalTimes {
     #[n(0)]
-    times: Times,
+    pub times: Times,
     /// When the last of them became final.
     #[n(1)]
     at: Position,

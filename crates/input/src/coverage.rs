@@ -328,14 +328,18 @@ impl TableData {
     /// The newest window in a range that has a word on loads, though it may have no record. None precedes one that has expired.
     pub fn last_covered(&self, range: Range<Window>) -> Option<Window> {
         let Some(coverage) = self.coverage.as_ref() else { return self.last_seemingly_covered(range) };
-        let first_kept = *self.windows.keys().next().filter(|_| !self.is_owed_receipts())?;
+        let first_kept = *self.windows.keys().next()?;
         let start = self.after_expired(first_kept).unwrap_or(coverage.hull()?.start);
         let newest = |times: &Times| {
             let runs = times.within(range.start.max(start)..range.end).rev();
             let mut windows = runs.flat_map(|it| starts(it.start, it.end, &it, self.table.window_s));
             windows.find(|&it| coverage.has_word_on(it) && !self.is_expired(it))
         };
-        coverage.words().filter_map(newest).max()
+        match self.is_owed_receipts() {
+            // Its sources owe any other.
+            true => coverage.finals.iter().flatten().filter_map(|it| newest(&it.times)).max(),
+            false => coverage.words().filter_map(newest).max(),
+        }
     }
 
     /// The start of the empty stretch that ends at this kept window, if an expired one lies before it.

@@ -109,6 +109,10 @@ impl Input {
         let (facts, is_expired) = (data.windows.get(&window), data.is_expired(window));
         let changed_at = facts.map_or(0, |facts| facts.changed_at);
         let mut owed = data.sources.values().filter(|it| data.is_owed_for(it, window)).peekable();
+        let is_left_to_loads = match self.rules.has(Rule::PinnedDoubts) {
+            true => data.has_had_loads() && owed.peek().is_none() && data.has_word_on_loads(window),
+            false => self.rules.has(Rule::LoadSpans) && data.is_covered(window),
+        };
         WindowState {
             content: data.content(window),
             stored: facts.map(|facts| facts.stored().totals).unwrap_or_default(),
@@ -116,7 +120,7 @@ impl Input {
             was_refilled: !is_expired && data.has_ever_expired(window),
             has_files: changed_at > 0,
             is_vouched_for: facts.is_some_and(|facts| !facts.vouchers.is_empty())
-                || (changed_at == 0 && !is_expired && self.rules.has(Rule::LoadSpans) && data.is_covered(window))
+                || (changed_at == 0 && !is_expired && is_left_to_loads)
                 || (owed.peek().is_some() && owed.all(|it| Some(window) < it.excused_before)),
             changed_at,
             withdrawn_at: data.withdrawn_at(window),

@@ -71,6 +71,17 @@ fn a_request_whose_client_has_gone_does_nothing_after_any_later_one_on_its_subje
     }
 }
 
+/// The log sees the same as when it is sent after the other.
+#[test]
+fn known_issue_a_stale_request_that_names_no_position_undoes_a_later_one() {
+    let mut state = after([]);
+    let [stale, later] = [10, 86_400].map(|it| {
+        let change = InputCommand::SetRetention { table: TABLE.into(), retention_s: Some(it), by: Stamp::default() };
+        Command::from(change).asked_at(Position::MAX, state.rules()).unwrap()
+    });
+    assert_eq!([later, stale].map(|it| state.apply(it)), [Ok(Applied::Changed), Ok(Applied::Changed)]);
+}
+
 #[test]
 fn stated_times_come_in_any_order() {
     let mut state = after([add(file(0, 1))]);

@@ -571,6 +571,8 @@ fn a_new_source_owes_no_empty_window_that_was_final() {
     apply(&mut state, [start_feeding(BOX, "@c")]);
     state.input.note_final(TABLE, nth(2)..nth(3), 20);
     assert_eq!(whole(&state), [0, 1]);
+    assert_eq!([1, 2].map(|it| state.window(TABLE, nth(it)).is_vouched_for), [true, false]);
+    assert_eq!(state.last_begun(TABLE, nth(0)..nth(2)), Some(nth(1)));
 }
 
 #[test]

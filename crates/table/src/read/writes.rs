@@ -127,9 +127,16 @@ impl Table {
 
     /// Whether a name that the table lacks may be a reading's, misspelt. A higher version would then empty that reading.
     pub(super) fn suspects(&self, unknown: &str) -> bool {
-        self.key().is_some_and(|it| it.version.is_some())
-            && !self.options.ignores_unknown_fields
-            && !self.options.ignored_columns.contains(&match_key(unknown))
+        self.minds_unknown_names() && !self.options.ignored_columns.contains(&match_key(unknown))
+    }
+
+    pub fn minds_unknown_names(&self) -> bool {
+        self.key().is_some_and(|it| it.version.is_some()) && !self.options.ignores_unknown_fields
+    }
+
+    /// In a row that leaves out a reading.
+    pub fn takes_for_a_misspelling(&self, name: &str) -> bool {
+        self.suspects(name) && self.schema().fields().iter().all(|it| match_key(it.name()) != match_key(name))
     }
 
     pub(super) fn misspelling(&self, unknown: &str, omitted: usize) -> String {

@@ -11,6 +11,7 @@ pub mod load;
 pub mod reference;
 mod report;
 pub mod run;
+mod running_senders;
 pub mod schedule;
 pub mod serve;
 pub mod sql;

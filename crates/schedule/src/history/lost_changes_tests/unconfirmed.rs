@@ -164,3 +164,11 @@ fn a_query_that_fails_is_not_run_again_and_again_after_a_result_with_a_doubted_l
     log.apply(Command::Fail { job, attempt, error, unix_ms: NOW_UNIX_MS });
     assert_eq!(log.start(NOW_UNIX_MS), None);
 }
+
+#[test]
+fn known_issue_the_feed_does_not_tell_that_a_result_over_an_unconfirmed_table_is_outdated() {
+    let log = recovered(with_roll_up());
+    assert!(log.0.results("s", Some(nth(1)), true, 1)[0].since_pin.is_outdated);
+    let feed = log.0.changes("s", Default::default(), 99).unwrap().unwrap().changes;
+    assert!(!feed.is_empty() && feed.iter().all(|it| it.standing.is_none()));
+}
