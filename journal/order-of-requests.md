@@ -34,7 +34,10 @@ At first any request about a table overtook any other, so one passed in each rou
 **Chosen.** Each request has a kind, and `Kind::could_undo` says which later kinds overtake it. Withdrawals cannot undo withdrawals, nor can losses, dismissals, starts, stops or replacements
 undo their like. A copy of the very same deed is still refused. What sets a thing as a whole, such as a retention, is overtaken by all, and a request for a table or a job that is there already overtakes only that.
 
-Those still pass one at a time. But a refusal shows that the log is at work, so the client's 30 s begin again with each, for up to 120 s. And it drops no copy for being slow, since that may be the one that won.
+I first told a copy by its words alone. An independent tester (a model) withdrew a file by its name through a paused box, again by its digest, and then brought it back. The stale request took it out.
+So a request passes its like only if its window has gained no file since it was asked, or, if it names no window, if they are about different boxes or sources.
+
+The others still pass one at a time. But a refusal shows that the log is at work, so the client's 30 s begin again with each, for up to 120 s. And it drops no copy for being slow, since that may be the one that won.
 
 ## What it does not order
 

@@ -9,7 +9,7 @@
 //! A request is overtaken only by those that it could undo, so that many clients can ask for things of one [`Kind`] at once.
 
 use minicbor::{Decode, Encode};
-use xorcast_input::{self as input, Intake, Position, Rule, Rules};
+use xorcast_input::{self as input, Intake, Position, Rule, Rules, Source, Whom};
 use xorcast_model::Digest;
 
 use crate::command::Verdict;
@@ -36,6 +36,9 @@ pub(crate) enum Subject {
     /// Any request of this kind about it that has succeeded, even if it changed nothing.
     #[n(5)]
     Requests(#[n(0)] Topic, #[n(1)] String, #[n(2)] Kind),
+    /// Any that gave up a table's box or one of its sources, or a source with `@`.
+    #[n(6)]
+    Feeder(#[n(0)] String, #[n(1)] Whom),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -113,6 +116,14 @@ impl Command {
         Some(Self::AsOf { seen, change: Box::new(self.change().clone()), asked_at: is_ordered.then_some(position) })
     }
 
+    fn feeder(&self) -> Option<Subject> {
+        let Self::Input(input::Command::Intake { table, intake }) = self else { return None };
+        let (Intake::StopFeeding { whom, .. } | Intake::DeclareLost { whom, .. }) = intake else { return None };
+        let whom =
+            if let Whom::Source(Source { node: Some(node), .. }) = *whom { Whom::Box(node) } else { whom.clone() };
+        Some(Subject::Feeder(table.clone(), whom))
+    }
+
     fn topic(&self) -> Option<(Topic, &String)> {
         use input::Command::{AlterTable, CreateTable, DropTable, LoadLookup, SetRetention};
         Some(match self {
@@ -178,7 +189,8 @@ impl State {
         let (Some(asked_at), Some((topic, name))) = (asked_at, change.topic()) else { return execute(self, change) };
         let (name, kind) = (name.clone(), self.kind_of(&change));
         let requests = |kind| Subject::Requests(topic, name.clone(), kind);
-        if Kind::OVERTAKING.into_iter().any(|it| kind.could_undo(it) && self.revisions.of(&requests(it)) > asked_at) {
+        let overtakes = |later| kind.could_undo(later) || (later == kind && !self.may_pass_its_like(&change, asked_at));
+        if Kind::OVERTAKING.into_iter().any(|it| self.revisions.of(&requests(it)) > asked_at && overtakes(it)) {
             return Err(Refusal::Overtaken);
         }
         // Those of its kind pass each other, but for its own copies.
@@ -186,11 +198,22 @@ impl State {
             Command::Input(deed @ input::Command::Intake { .. }) => deed.subject().map(Subject::Input),
             _ => None,
         };
+        let subjects = copies.into_iter().chain(change.feeder()).chain([requests(kind)]);
         let applied = execute(self, change)?;
-        if Kind::OVERTAKING.contains(&kind) {
-            copies.into_iter().chain([requests(kind)]).for_each(|it| self.revisions.raise(it, self.position));
-        }
+        subjects.filter(|_| Kind::OVERTAKING.contains(&kind)).for_each(|it| self.revisions.raise(it, self.position));
         Ok(applied)
+    }
+
+    /// Another of its kind may have been the same deed in other words, after which its file or its source came back.
+    fn may_pass_its_like(&self, change: &Command, asked_at: Position) -> bool {
+        let Command::Input(input::Command::Intake { table, intake }) = change else { return true };
+        match *intake {
+            Intake::Withdraw { window, .. }
+            | Intake::Dismiss { window, .. }
+            | Intake::DismissFiles { window, .. }
+            | Intake::DeclareLost { window: Some(window), .. } => self.input.grew_at(table, window) <= asked_at,
+            _ => change.feeder().is_none_or(|it| self.revisions.of(&it) <= asked_at),
+        }
     }
 
     fn kind_of(&self, change: &Command) -> Kind {

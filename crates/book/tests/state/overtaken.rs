@@ -120,6 +120,24 @@ fn requests_of_one_kind_pass_each_other_but_neither_their_own_copies_nor_another
 }
 
 #[test]
+fn a_stale_request_does_not_pass_the_same_deed_in_other_words_if_its_file_or_source_is_back() {
+    let (by, pusher) = (Stamp::default, Whom::Source(Source::new(NodeId(0), Source::INGEST)));
+    let deeds: [&dyn Fn(Whom) -> Intake; 4] = [
+        &|whom| Intake::Withdraw { whom, window: WINDOW, file: "1.csv".into(), by: by() },
+        &|whom| Intake::DeclareLost { whom, window: Some(WINDOW), before: nth(2), by: by() },
+        &|whom| Intake::DeclareLost { whom, window: None, before: nth(2), by: by() },
+        &|whom| Intake::StopFeeding { whom, by: by() },
+    ];
+    for (deed, id) in deeds.iter().zip([1, 2, 2, 2]) {
+        let mut state = after([add(file(0, 1))]);
+        let asked = |whom| intake(deed(whom)).asked_at(state.position(), state.rules()).unwrap();
+        let (stale, other) = (asked(Whom::Box(NodeId(0))), asked(pusher.clone()));
+        apply(&mut state, [other, add(file(0, id))]);
+        assert_eq!(state.apply(stale.clone()), Err(Refusal::Overtaken), "{stale:?}");
+    }
+}
+
+#[test]
 fn a_request_for_a_table_that_exists_holds_up_only_what_could_drop_or_change_that() {
     let mut state = after([create("new", false)]);
     let (handed_out, rules) = (state.position(), state.rules());
