@@ -37,3 +37,10 @@ The largest box had 461 MiB.
 ## A wrong guess
 
 The imports of a wave are refused above 8 MiB, and each task then pulls from 79 cells. That looked like the cause of 0.8.0's failure, and was going to be rewritten. But the job ends within twice its air with those pulls, so they were left alone.
+
+## The questions after the fixes
+
+Waits now end by whether their work moves, and the leader examines itself. Either may take a crowded host for a hung one, which only the large grid can show.
+
+4. Do 40 clients get their job, with one leader? Does the job without a result come again, in the same order of runs?
+5. Does a schedule's window still take one job, with the leader struck, and as long as before?
