@@ -195,7 +195,8 @@ impl Node {
                     Some(excerpt) => (object.whole().into_owned(), excerpt.first_chunk as usize),
                     None => (object.clone(), 0),
                 };
-                let own = node.recent_parts.fetch(node.vault.clone(), fetched).await?.into_iter().skip(before);
+                let chunks = node.recent_parts.fetch(node.vault.clone(), fetched, node.link.slowness()).await?;
+                let own = chunks.into_iter().skip(before);
                 let at_once = (u64::from(object.chunks) * INFLATED_BYTES / bytes.max(1)).max(1);
                 Ok::<_, Error>(stream::iter(own.take(object.chunks as usize)).chunks(at_once as usize).map(Ok))
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep};
 use xorcast_model::{Digest, Object, OutputPart};
 use xorcast_net::Class;
@@ -20,9 +20,49 @@ const PARTS_MAX: usize = 256;
 const AGE_MAX: Duration = Duration::from_secs(60);
 const LEASE_WAIT_MAX: Duration = Duration::from_secs(10);
 const LEASE_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// For a reader that has given up to come back, on a fast link.
+const RETURN_WAIT: Duration = Duration::from_secs(10);
 
-type Chunks = Arc<OnceCell<Vec<Bytes>>>;
+type Chunks = Arc<Fetched>;
 type Lease = Vec<Chunks>;
+
+#[derive(Default)]
+pub(crate) struct Fetched {
+    chunks: OnceCell<Vec<Bytes>>,
+    /// Each that waits has a receiver. It counts all that have come.
+    readers: watch::Sender<u64>,
+}
+
+impl Fetched {
+    /// The fetch goes on when its reader gives up, or on a thin link an impatient client would never get anything. But a crowd's
+    /// would then fill the keepers' segments for minutes, so it ends once no reader has come for `return_wait`.
+    async fn read(
+        self: Arc<Self>,
+        return_wait: Duration,
+        fetch: impl Future<Output = Result<Vec<Bytes>>> + Send + 'static,
+    ) -> Result<Vec<Bytes>> {
+        let _reading = self.readers.subscribe();
+        self.readers.send_modify(|count| *count += 1);
+        let fetch = async move {
+            tokio::select! { biased;
+                chunks = self.chunks.get_or_try_init(|| fetch) => chunks.cloned(),
+                () = self.until_forsaken(return_wait) => Err(Error::unavailable("its readers have gone")),
+            }
+        };
+        tokio::spawn(fetch).await.map_err(Error::unavailable)?
+    }
+
+    async fn until_forsaken(&self, return_wait: Duration) {
+        loop {
+            self.readers.closed().await;
+            let count = *self.readers.borrow();
+            sleep(return_wait).await;
+            if count == *self.readers.borrow() {
+                return;
+            }
+        }
+    }
+}
 
 struct Part {
     digest: Digest,
@@ -65,12 +105,10 @@ impl RecentParts {
     }
 
     /// Those who ask while a fetch is under way wait for it. If it fails, the next of them tries.
-    ///
-    /// It goes on when its reader gives up, or on a thin link an impatient client would never get anything.
-    pub async fn fetch(&self, vault: Vault, object: Object) -> Result<Vec<Bytes>> {
+    pub async fn fetch(&self, vault: Vault, object: Object, slowness: f64) -> Result<Vec<Bytes>> {
         let chunks = entry(&mut self.0.lock(), object.digest, object.bytes);
-        let fetch = async move { chunks.get_or_try_init(|| vault.fetch_all(Class::Output, &object)).await.cloned() };
-        Ok(tokio::spawn(fetch).await.map_err(Error::unavailable)??)
+        let fetch = async move { Ok(vault.fetch_all(Class::Output, &object).await?) };
+        chunks.read(RETURN_WAIT.mul_f64(slowness), fetch).await
     }
 }
 
@@ -92,6 +130,24 @@ fn entry(parts: &mut VecDeque<Part>, digest: Digest, bytes: u64) -> Chunks {
         parts.remove(oldest);
     }
     chunks
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fetch_outlasts_an_impatient_reader_and_not_one_that_has_gone() {
+    let is_fetched_after = async |visits: u32| {
+        let part = Chunks::default();
+        for _ in 0..visits {
+            let fetch = async {
+                sleep(RETURN_WAIT * 3).await;
+                Ok(Vec::new())
+            };
+            _ = tokio::time::timeout(RETURN_WAIT / 10, part.clone().read(RETURN_WAIT, fetch)).await;
+            sleep(RETURN_WAIT / 2).await;
+        }
+        sleep(RETURN_WAIT * 10).await;
+        part.chunks.initialized()
+    };
+    assert_eq!([is_fetched_after(1).await, is_fetched_after(5).await], [false, true]);
 }
 
 #[test]

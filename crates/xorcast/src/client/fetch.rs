@@ -22,11 +22,11 @@ use xorcast_model::{Digest, wire};
 use xorcast_node::Error;
 use xorcast_node::api::{Job, Missing, Status};
 
-use super::{Client, PATIENCE, send};
+use super::{Client, PATIENCE, Turns, send};
 use crate::cluster::NodeState;
 use crate::files::WholeFile;
 
-/// A download that stalls for this long goes on through another box.
+/// A download that stalls for this long goes on through another box, which gets twice the time.
 const STALL_MAX: Duration = Duration::from_secs(3);
 /// For a shorter output it is not worth asking which box to read it through.
 const SHARED_OUTPUT_BYTES_MIN: u64 = 64 << 10;
@@ -81,7 +81,7 @@ impl Client {
                 self.join_other_readers(&job.job_id).await?;
             }
             for next in written.into_iter().sorted_by_key(|it| it.start).chain(std::iter::once(length..length)) {
-                self.fill(&job, Gap { file: draft, bytes: start..next.start }, path).await?;
+                self.fill((&job.job_id, job.provisional), Gap { file: draft, bytes: start..next.start }, path).await?;
                 start = next.end.max(start);
             }
             anyhow::Ok(())
@@ -137,25 +137,32 @@ impl Client {
         Some(start..text.get_ref().bytes.start)
     }
 
-    async fn fill(&self, job: &Job, mut gap: Gap<'_>, path: &Path) -> Result<()> {
+    /// Each box that is asked fetches megabytes, so the copies of a request take turns.
+    async fn fill(&self, (id, is_provisional): (&str, bool), mut gap: Gap<'_>, path: &Path) -> Result<()> {
+        let mut stall_max = STALL_MAX;
         while !gap.bytes.is_empty() {
-            let query = [
-                ("id", job.job_id.clone()),
-                ("offset", gap.bytes.start.to_string()),
-                ("provisional", job.provisional.to_string()),
-            ];
-            let ask = async |node: &_| {
+            let (offset, turns) = (gap.bytes.start.to_string(), Turns::default());
+            let query = [("id", id.into()), ("offset", offset), ("provisional", is_provisional.to_string())];
+            let begin = async |node: &_| {
                 let mut response = send(self.request(node, Method::GET, "/v1/job/output").query(&query)).await?;
                 Ok((response.chunk().await?, response))
             };
+            let ask = async |node: &_| loop {
+                if let Some(answer) = turns.take(begin(node)).await {
+                    break answer;
+                }
+                // A box that is silent must not get the next turn.
+                self.request(node, Method::GET, "/ready").send().await?;
+            };
             let (mut piece, mut response) = self.any_box(PATIENCE, ask).await?;
-            ensure!(piece.is_some(), "the output of job {:?} ends early, after {} bytes", job.job_id, gap.bytes.start);
+            ensure!(piece.is_some(), "the output of job {id:?} ends early, after {} bytes", gap.bytes.start);
             while let Some(bytes) = piece.take() {
                 gap.write_all(&bytes).with_context(|| format!("cannot write {}", path.display()))?;
                 if !gap.bytes.is_empty() {
-                    piece = timeout(STALL_MAX, response.chunk()).await.ok().and_then(Result::ok).flatten();
+                    piece = timeout(stall_max, response.chunk()).await.ok().and_then(Result::ok).flatten();
                 }
             }
+            stall_max = PATIENCE.min(stall_max * 2);
         }
         Ok(())
     }
@@ -224,6 +231,8 @@ fn sha256_of(mut file: &File) -> io::Result<String> {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     /// How long eight slices take by routes of these speeds, and how many requests. A route that takes no time fails.
@@ -236,6 +245,30 @@ mod tests {
         };
         let slices = all_slices(8, fetch).await.into_iter().sorted().collect();
         (slices, began.elapsed().as_millis(), requests.into_inner())
+    }
+
+    #[tokio::test]
+    async fn a_box_whose_first_byte_is_late_does_not_set_all_others_fetching() {
+        let (requests, first_byte_at) = (std::sync::Arc::new(Mutex::new(0)), Instant::now() + STALL_MAX * 3 / 2);
+        let counted = requests.clone();
+        let answer = move || {
+            *counted.lock() += 1;
+            tokio::time::sleep_until(first_byte_at).map(|()| "rows")
+        };
+        let routes = axum::Router::new().route("/v1/job/output", axum::routing::get(answer));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let api = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, routes).into_future());
+        let node = |it| {
+            let node = serde_json::json!({"name": format!("n{it}"), "segment": 0, "api": api, "data_dir": "", "spool_dir": ""});
+            serde_json::from_value(node).unwrap()
+        };
+        let nodes = Mutex::new(Vec::from_iter((0..20).map(node)));
+        let client = Client { http: crate::tls::client().no_proxy().build().unwrap(), token: String::new(), nodes };
+        let file = tempfile::NamedTempFile::new().unwrap();
+        client.fill(("job", false), Gap { file: file.as_file(), bytes: 0..4 }, file.path()).await.unwrap();
+        assert_eq!(std::fs::read(file.path()).unwrap(), b"rows");
+        assert!(*requests.lock() <= 5, "{requests:?}");
     }
 
     #[tokio::test(start_paused = true)]

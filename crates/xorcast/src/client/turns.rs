@@ -1,5 +1,5 @@
-//! A client asks several boxes, to find a live one soon. But each box that is handed a change proposes it, and many copies
-//! make a slow log slower. So the copies take turns.
+//! A client asks several boxes, to find a live one soon. But each box that is handed a change proposes it, and each that is
+//! asked for an output fetches it. Many copies make a slow grid slower. So the copies take turns.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use super::{Miss, json, parsed, successful};
 const FIRST_TURN: Duration = Duration::from_millis(500);
 const TURN_MAX: Duration = Duration::from_secs(4);
 
-/// Of the copies of one change. It has the end and the length of the last, unless that was answered.
+/// Of the copies of one request. It has the end and the length of the last, unless that was answered.
 #[derive(Default)]
 pub(super) struct Turns(Mutex<Option<(Instant, Duration)>>);
 
@@ -36,7 +36,7 @@ impl Turns {
     }
 
     /// `None` once another copy's turn is over.
-    async fn take<T>(&self, copy: impl Future<Output = T>) -> Option<T> {
+    pub async fn take<T>(&self, copy: impl Future<Output = T>) -> Option<T> {
         let last = *self.0.lock();
         if let Some((end, _)) = last.filter(|&(end, _)| Instant::now() < end) {
             sleep_until(end).await;
