@@ -9,13 +9,15 @@
 | Queue | Was in it | Now |
 |---|---|---|
 | The first lane's plans | Every study of the catalog, and the plans of clients' SQL | Studies are background work, and those of metrics and surveys are queries'. A job's run in its own lane |
-| The first lane's heavy work | Parquet of results, counts for `missing_share`, exports for audits, merges, and a later schedule's plan for reading results | The queries' threads, or the job's own |
+| The first lane's heavy work | Parquet of results, counts for `missing_share`, exports for audits, merges, and a later schedule's plan for reading results | A result's Parquet is background work, and a merge is intake. The rest takes the queries' threads, or its job's |
 | Brief work | Inflating a write, and sifting chunks | The threads that read writes, and the queries' |
 | The log's thread | Each follower's look at each entry | Mended before: a follower only asks whether there is news |
 
 **Test.** `no_request_of_a_client_takes_the_first_schedules_threads` in `crates/node/tests/node/priorities.rs`.
 
-**Cost.** A client's wait for a result can queue behind a later schedule's plan.
+**Cost.** A client's wait for a result can queue behind a later schedule's plan, and a later schedule behind a follower's Parquet.
+
+**Tried.** Merges and Parquet on the queries' threads too. An independent tester (a model) then waited 118 s for a changed rating behind 60 readers. No test of the project shows which threads those two take.
 
 **Left as it is.**
 

@@ -14,7 +14,12 @@ use super::result_rows::{Fetched, Reading};
 use crate::{Error, ErrorKind, Node, OutputFile, Result, api};
 
 impl Node {
-    pub async fn result_as_parquet(&self, api::ResultRows { id, mark }: api::ResultRows) -> Result<OutputFile> {
+    /// A follower waits for each result, so it must not queue behind analysts.
+    pub async fn result_as_parquet(&self, request: api::ResultRows) -> Result<OutputFile> {
+        self.in_background().convert_result(request).await
+    }
+
+    async fn convert_result(&self, api::ResultRows { id, mark }: api::ResultRows) -> Result<OutputFile> {
         let job = self.find_job(&id).await?;
         let (schedule, window) = job.slot().ok_or_else(|| Error::invalid(format!("job {id:?} is not a schedule's")))?;
         let is_provisional = mark || job.is_provisional();
