@@ -207,11 +207,13 @@ impl State {
     /// Another of its kind may have been the same deed in other words, after which its file or its source came back.
     fn may_pass_its_like(&self, change: &Command, asked_at: Position) -> bool {
         let Command::Input(input::Command::Intake { table, intake }) = change else { return true };
+        let has_not_grown = |window| self.input.grew_at(table, window) <= asked_at;
         match *intake {
+            Intake::WriteOff { ref windows, .. } => windows.iter().copied().all(has_not_grown),
             Intake::Withdraw { window, .. }
             | Intake::Dismiss { window, .. }
             | Intake::DismissFiles { window, .. }
-            | Intake::DeclareLost { window: Some(window), .. } => self.input.grew_at(table, window) <= asked_at,
+            | Intake::DeclareLost { window: Some(window), .. } => has_not_grown(window),
             _ => change.feeder().is_none_or(|it| self.revisions.of(&it) <= asked_at),
         }
     }

@@ -138,6 +138,19 @@ fn a_stale_request_does_not_pass_the_same_deed_in_other_words_if_its_file_or_sou
 }
 
 #[test]
+fn a_stale_write_off_does_not_pass_its_copy_and_take_the_file_that_was_sent_again() {
+    let mut state = after([add(file(0, 1))]);
+    let write_off = |id| {
+        let (windows, lost) = ([WINDOW].into(), [ObjectId(id)].into());
+        let deed = intake(Intake::WriteOff { segment: SegmentId(0), windows, lost, by: Stamp::default() });
+        deed.asked_at(state.position(), state.rules()).unwrap()
+    };
+    let (first, stale) = (write_off(1), write_off(2));
+    apply(&mut state, [first, add(File { objects: vec![object(2)], ..file(0, 1) })]);
+    assert_eq!(state.apply(stale), Err(Refusal::Overtaken));
+}
+
+#[test]
 fn a_request_for_a_table_that_exists_holds_up_only_what_could_drop_or_change_that() {
     let mut state = after([create("new", false)]);
     let (handed_out, rules) = (state.position(), state.rules());
