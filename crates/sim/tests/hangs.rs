@@ -32,3 +32,8 @@ fn each_hang() -> impl Iterator<Item = String> {
 fn a_window_has_its_result_in_time_whatever_hangs_on_a_delegate_an_importer_or_an_owner() {
     assert_eq!(failures(&["--hang-on 0", "--hang-on 1", "--hang-on 2"], each_hang()), [""; 0]);
 }
+
+#[test]
+fn a_window_has_its_result_in_time_whatever_hangs_on_the_leader() {
+    assert_eq!(failures(&[""], each_hang()), [""; 0]);
+}
