@@ -41,9 +41,12 @@ What has stalled gets a stand-in within the one budget of hedges, and goes on be
 - That a question which has stalled may as well be kept. Its neighbours had said "not yet" before, and none is asked twice in one race. That cost 8 s.
 - That a call without a handler is on its way. Its answer may have come to a fetch that hangs before it looks, and such a relay seemed to move for ever. The vault's reads now end their waits themselves.
   The link's own calls still end theirs only when they are polled.
+- That any input can be rebuilt without a hung holder. A layer that is cut ahead of the pin knows only its cell's keepers. On segments of two boxes with one copy, a window had no result after 200 s.
+  Such files are now left to the job, so those segments no longer work ahead on them.
 
 ## What was left
 
 - `until_overtaken` and the log's gatherers keep their own rules. They act within 0.1 s on a box that is *slower* than its neighbours, which a limit of 3 s on boxes that stand still cannot replace.
 - A thread that spins for ever counts as moving.
-- Nothing remembers a hung box for longer than its record of lateness, so each window finds it anew.
+- Nothing remembers a hung box for longer than its record of lateness, so each window finds it anew. Up to four stalls follow each other, which can cost a deadline of 15 s.
+- A hung steward is asked again at each survey, for 120 s. We did not try that.

@@ -278,7 +278,9 @@ impl<'a> Gatherer<'a> {
             Some(outcome) => outcome,
             None => match select(pulling, elsewhere).await {
                 Either::Left((Err(Failure::Box(_)), elsewhere)) => elsewhere.await,
-                Either::Right((Err(failure), pulling)) => pulling.await.map_err(|_| failure),
+                Either::Right((Err(failure), pulling)) => {
+                    self.stage.env.link.hedging_stall(0, pulling, || ()).await.and_then(Result::ok).ok_or(failure)
+                }
                 Either::Left((outcome, _)) | Either::Right((outcome, _)) => outcome,
             },
         }

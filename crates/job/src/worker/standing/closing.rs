@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout, timeout_at};
+use xorcast_coding::Layout;
 use xorcast_model::{Digest, Keeper, NodeId, SegmentId, Shuffle, wire};
 use xorcast_net::{Class, Link};
 use xorcast_vault::Broadcast;
@@ -110,7 +111,10 @@ impl Hearing {
         // A member that has not kept its part after all fetches it, as one that has lost it does.
         let placement = &mut entry.object.placement;
         placement.keepers = (0..).zip(&placement.cell.members).map(|(shard, &node)| Keeper { node, shard }).collect();
-        if self.uncut.len() < UNCUT_MAX {
+        // Only the listing names the keepers on other segments, so what needs them after one fault is left to the job.
+        let has_one_copy = Layout::of(&placement.cell).is_none_or(|it| it.r() == 1);
+        let needs_each_member = has_one_copy && (2..=usize::from(placement.k)).contains(&placement.keepers.len());
+        if self.uncut.len() < UNCUT_MAX && !needs_each_member {
             self.uncut.insert(entry.contents(), (entry, 0));
         }
     }
