@@ -16,6 +16,7 @@ use crate::open::*;
 /// Too few on a segment for their times to judge each other.
 const NARROW: Setup = Setup { segments: 3, per_segment: 3, s: 1, rows_per_box: 2000, keys_per_segment: 60, ..SMALL };
 const ORDER: u8 = 26;
+const RECALL: u8 = 28;
 const ASK: u8 = 30;
 const UPDATE: u8 = 45;
 const TIME_MAX: Duration = Duration::from_secs(25);
@@ -95,6 +96,20 @@ fn a_job_ends_though_the_only_box_of_a_segment_hangs() {
         timeout(2 * TIME_MAX, open.job()).await.is_ok()
     });
     assert!(late.is_empty(), "{late:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn stand_ins_that_lack_the_charter_do_not_wait_for_the_hung_delegate() {
+    let mut open = Open { rows_per_file: 300, ..Open::start(NARROW, "group").await };
+    open.round().await;
+    for node in [6, 7] {
+        open.cluster.kill(node);
+        let disk = open.cluster.boxes[usize::from(node)].disk.clone();
+        open.cluster.boxes[usize::from(node)] = Host::start(&open.cluster.network, NodeId(node), &NARROW, disk).await;
+    }
+    sleep(Duration::from_secs(40)).await;
+    [ORDER, RECALL].into_iter().for_each(|it| open.cluster.hang(8, Hang::Service(it)));
+    timeout(TIME_MAX, open.job()).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -373,7 +373,12 @@ impl Shared {
             let wants_layers = link.grid().segment_of(node) == Some(segment);
             let may_wait = !wants_layers && Some(node) != last;
             let request = Recall { id, wants_charter: known.is_err(), wants_layers, may_wait };
-            async move { call(link, node, Class::Plain, &request).await }
+            async move {
+                let asking = call(link, node, Class::Plain, &request);
+                // The coordinator knows what a neighbour does, so one that stalls is not waited for.
+                let reply = if wants_layers { link.unless_stalled(0, asking).await } else { Some(asking.await) };
+                reply.ok_or_else(Failure::stalled)?
+            }
         };
         let race = Race::in_turn(link, Vec::from_iter((!sources.is_empty()).then(|| sources.into())), true);
         let Some((_, recalled)) = race.run(ask).await?.done.pop().flatten() else { return known };
