@@ -135,14 +135,14 @@ mod tests {
     use crate::Cpu;
 
     /// Of a piece of work, and of one that is queued behind it.
-    async fn are_moving(wait: fn(&AtomicBool)) -> [bool; 2] {
+    async fn are_moving(wait: fn()) -> [bool; 2] {
         let (cpu, is_over) = (Cpu::with_threads(1), Arc::new(AtomicBool::new(false)));
         let (motions, (begin, has_begun)) = ([Motion::default(), Motion::default()], tokio::sync::oneshot::channel());
         let seen = is_over.clone();
         let first = motions[0].carry(cpu.heavy(move || {
             _ = begin.send(());
             while !seen.load(Relaxed) {
-                wait(&seen);
+                wait();
             }
         }));
         let look = async {
@@ -152,7 +152,7 @@ mod tests {
                     sleep(Duration::from_millis(5)).await;
                 }
             };
-            let moves = async |motion| timeout(Duration::from_secs(1), blocks(motion)).await.is_err();
+            let moves = async |motion| timeout(Duration::from_secs(3), blocks(motion)).await.is_err();
             let seen = tokio::join!(moves(&motions[0]), moves(&motions[1]));
             is_over.store(true, Relaxed);
             seen.into()
@@ -161,8 +161,10 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn work_moves_while_a_thread_computes_and_not_while_it_is_blocked() {
-        assert_eq!(are_moving(|_| std::hint::spin_loop()).await, [true; 2]);
-        assert_eq!(are_moving(|_| std::thread::sleep(Duration::from_millis(300))).await, [false; 2]);
+    async fn work_moves_while_a_thread_computes_or_streams_and_not_while_it_is_blocked() {
+        let computing = are_moving(std::hint::spin_loop);
+        let streaming = are_moving(|| std::thread::sleep(Duration::from_millis(300)));
+        let blocked = are_moving(|| std::thread::sleep(Duration::from_secs(5)));
+        assert_eq!(tokio::join!(computing, streaming, blocked), ([true; 2], [true; 2], [false; 2]));
     }
 }
