@@ -19,7 +19,7 @@ heard AS (
          (max(last_s) FILTER (WHERE is_listed) OVER own - min(first_s) FILTER (WHERE is_listed) OVER own) / epoch(INTERVAL '15 minutes') AS span,
          max(feeder_id) FILTER (WHERE peak_kw IS NOT NULL) OVER own AS listed_on, max(peak_kw) OVER own AS listed_kw,
          1 - sum(readings) FILTER (WHERE is_listed) OVER own / nullif(readings_due, 0) AS lacks
-  FROM entries LEFT JOIN (SELECT DISTINCT feeder_id, true AS is_listed FROM meters) USING (feeder_id) WINDOW own AS (PARTITION BY meter_id)),
+  FROM (SELECT *, feeder_id IN (SELECT feeder_id FROM meters) AS is_listed FROM entries) WINDOW own AS (PARTITION BY meter_id)),
 -- A meter may drop half of its readings, but not one end of the window, as it does behind a late collector.
 judged AS (
   SELECT *, readings > 0 AND listed_on <> feeder_id AS is_guest,

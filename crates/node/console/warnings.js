@@ -41,7 +41,7 @@ function forget() {
 /** @param {string | null} failure Why there is no present answer. What was firing then stays in view. */
 function show(failure) {
   const keyed = last?.warnings.firing.filter(({ key }) => key !== null) ?? [];
-  find("#warnings").hidden = failure === null && !last?.warnings.alerts.length;
+  find("#warnings").hidden = failure === null && !last?.warnings.alerts.length && !last?.warnings.firing.length;
   draw(find("#warnings-state"), failure === null && last ? describe(last.warnings, keyed.length) : unknown(failure ?? "", keyed.length));
   find("#firing").classList.toggle("stale", failure !== null);
   const rows = JSON.stringify(keyed);

@@ -289,3 +289,18 @@ fn a_key_whose_loss_by_a_cut_is_made_up_for_ends_no_warning_of_the_other_side() 
         assert!(keys_on(&own.0.board)[0]);
     }
 }
+
+#[test]
+fn known_issue_an_alertmanager_that_restarts_during_a_cut_gets_a_warning_that_the_island_had_cleared() {
+    let (mut receiver, away, key) = (Receiver::default(), SegmentId(2), topic(KEYS[0]));
+    let (mut grid, mut of_grid) = (judge_at(without(away), 1, [Load::Over; 3]), Sender::default());
+    receiver.visit(&grid, &mut of_grid);
+    let mut island = Judge::new(&grid.0.board, 1, island_of(away));
+    island.look(2, Some(finding(2, 0, [Load::Fine; 3])));
+    grid.look(2, Some(finding(2, 1, [Load::Short; 3])));
+    receiver.visit(&island, &mut Sender::default());
+    assert_eq!(receiver.firing(&key), 0);
+    (receiver.life, receiver.held) = (receiver.life + 1, [].into());
+    receiver.visit(&grid, &mut of_grid);
+    assert_eq!(receiver.firing(&key), 1);
+}

@@ -401,3 +401,35 @@ fn a_warning_that_no_result_has_cleared_outlasts_a_forced_recovery_and_a_restore
     new.ok(&format!("restore --cluster c --from {place}"));
     eventually("the restored grid holds it", || is_held(&new));
 }
+
+/// A new leader takes such a board only once it has settled, so this backup comes first.
+#[test]
+fn the_warning_of_an_alert_that_a_forced_recovery_has_lost_is_in_the_first_backup() {
+    let (grid, time) = (Grid::start(1), (chrono::Utc::now() - chrono::TimeDelta::hours(1)).format("%FT%H:00"));
+    let site = &grid.site;
+    site.write("r.sql", "CREATE TABLE r (ts TIMESTAMP, feeder VARCHAR, kw BIGINT)");
+    site.write("lost.sql", "CREATE TABLE lost (ts TIMESTAMP, feeder VARCHAR, kw BIGINT)");
+    site.write("total.sql", "SELECT sum(kw) AS kw FROM r");
+    site.write("over.sql", "SELECT feeder, sum(kw) > 10 AS is_over, count(kw) AS n, 1 AS due FROM lost GROUP BY 1");
+    site.write("a.csv", &format!("ts,feeder,kw\n{time}:00Z,F1,19\n"));
+    site.ok("table create --cluster c --schema r.sql");
+    site.ok("schedule set --cluster c --name total --sql total.sql");
+    grid.take_images_of_voters();
+    site.ok("table create --cluster c --schema lost.sql");
+    site.ok("load --cluster c --table lost a.csv");
+    let options = "--key feeder --count n --expected due --alert feeder --when is_over --stale-after 86400";
+    site.ok(&format!("schedule set --cluster c --name over --sql over.sql --from {time}Z {options}"));
+    eventually("it fires", || site.ok("warning list --cluster c").contains("FIRING over F1"));
+    // This returns once every box has heard the log.
+    site.ok("warning set-receiver --cluster c --name room --url mqtt://127.0.0.1:1/site");
+    grid.recover_from_images();
+
+    let (new, place) = (Site::new(), site.path("copy").display().to_string());
+    site.ok(&format!("backup --cluster c --to {place} --plain --accept-loss"));
+    new.ok("cluster up --cluster c --nodes-per-segment 3 --threads 1");
+    new.ok(&format!("restore --cluster c --from {place}"));
+    eventually("the restored grid holds it", || {
+        let list = new.ok("warning list --cluster c");
+        list.contains("FIRING over F1") && list.contains("lost in a forced recovery")
+    });
+}
