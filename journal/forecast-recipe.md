@@ -74,5 +74,6 @@ A reference run of 100 generated feeders with four weeks took 17.7 CPU-seconds. 
 | The fits as a `GROUP BY`, which carries the coming quarters along in a list | 14.2 |
 | And the moving means over a `RANGE` of times, for which there is a fast operator, with the sines worked out once for each quarter | 9.4 |
 
-The second run also has the new median of `dropped_kw`. The forecasts and bounds had the same bytes as before, so the errors above stand.
+With the allowances for switches and drops that came later, a pair of runs took 10.4 for 14.0.
+The forecasts and bounds had the same bytes as before, on those feeders and from 63 origins of OpenSTEF's point 438. So the errors above stand.
 The window function had once been chosen to save stages. The list saves them too.

@@ -8,6 +8,6 @@
 
 **Fix.** Before it reads the log for a backup, the leader asks every box that is up whether it has a board to hand in, or has yet to hear of the recovery. It waits until none has.
 
-**Test.** That one, as it was before it had been made to wait for the leader's own word.
+**Test.** That one, as it was before it had been made to wait for the leader's own word. It does not always meet the moment, so `the_warning_of_an_alert_that_a_forced_recovery_has_lost_is_in_the_first_backup` beside it has a board that the leader takes only after 10 s.
 
 **Cost.** One call to each box for each pass. After 30 s the backup goes on and the leader logs the boxes, since a full board or a segment that is set apart must not stop every backup.

@@ -8,6 +8,6 @@
 
 **Fix.** A box marks the warnings of a lost history as orphans, and so does the leader with those from a receiver. They stay, with the reason, until an alert of that name adopts them or an operator dismisses them. An island's are taken from a receiver only while no segment is away.
 
-**Test.** `the_warnings_of_an_alert_that_a_recovery_has_lost_stay_until_it_is_set_again` in `crates/warn/tests/levels/boards.rs`, and the last two in `receivers.rs` there. That a box marks them was checked only with the tester's script.
+**Test.** `the_warnings_of_an_alert_that_a_recovery_has_lost_stay_until_it_is_set_again` in `crates/warn/tests/levels/boards.rs`, and the last two in `receivers.rs` there. That a box marks them is in `the_warning_of_an_alert_that_a_forced_recovery_has_lost_is_in_the_first_backup` in `crates/xorcast/tests/processes/founding.rs`.
 
 **Cost.** If the alert is set again with another key, its old warnings must be dismissed.
