@@ -19,6 +19,7 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 | [The instruments](instruments.md) | Starved segments on one machine, a table for each window, and a sampler that lost its core |
 | [An ordinary box's work at the close](work-at-the-close.md) | A flat profile: cache misses were cut, and allocators and priorities gained nothing |
 | [Dozing through multicast](dozing.md) | The link spent its time waking, so frames that may wait lie in the socket. What is left is calls |
+| [An ordinary week](ordinary-week.md) | The check sends a window only once the last is judged, so it goes by windows and not by seconds |
 | [A stated all-clear](stated-all-clear.md) | One rule clears a key, by options and results alone |
 | [Kept boards](kept-boards.md) | Every box keeps what the log lacks of the warnings, and hands it in |
 | [Reading back](read-back.md) | A receiver is up to date only once it has been read, and its clock is not trusted |
