@@ -28,13 +28,14 @@ They are of 1fcf9285, with the input of [the starved segments](starved-segments.
 
 The largest box had 461 MiB.
 
-- **The job that had no result is not explained.** Its logs were deleted with its grid before they were read, and six more tries did not repeat it. It was the sixth job on its grid, after the 40 clients.
-  A guess is that some boxes had dropped their copies from memory, as in the row below it.
+- The job that had no result came just after 39 clients had fetched another's output, and [their abandoned downloads](bugs/abandoned-downloads-fill-the-keepers.md) held it up. Its logs were deleted unread, so that was found only in the next runs.
 - With one copy, a wave takes over 20 s. The successor waited 33 s for its predecessor's tasks, and could adopt only 339 of them.
 - [The 40 clients](bugs/crowd-of-submitters-unseats-the-leader.md) were a new bug. Clients that only wait for a job cost the leader's segment a fifth of its air, and the job nothing.
 - When 39 clients fetched the 16 MB at once, three gave up, and the others took up to 50 s.
 
-## A wrong guess
+## Wrong guesses
+
+The job without a result was put down to the timing of its faults, and then to copies that had left memory. Seven tries went into those.
 
 The imports of a wave are refused above 8 MiB, and each task then pulls from 79 cells. That looked like the cause of 0.8.0's failure, and was going to be rewritten. But the job ends within twice its air with those pulls, so they were left alone.
 
@@ -44,3 +45,16 @@ Waits now end by whether their work moves, and the leader examines itself. Eithe
 
 4. Do 40 clients get their job, with one leader? Does the job without a result come again, in the same order of runs?
 5. Does a schedule's window still take one job, with the leader struck, and as long as before?
+
+At 21d1490a, on other machines and with every answer right:
+
+| | Seconds | Changes of leader without a fault |
+|---|---|---|
+| The push | 29 | 0 |
+| 40 clients submit one job, and fetch it | 42 to 84. **Nine gave up on the download** | 0 |
+| The next job, with the leader killed and 13 other faults | **No result in 100** | 0 |
+| Files 4 s apart, with 60 faults, and the leader among them in the second window. Each had one job | 6.4, 5.9, 5.8 | 0 |
+
+Other guests took up to 45% of a machine in the last row, whose largest box had 410 MiB. The logs of the third row showed its cause, which leaves one question:
+
+6. With downloads that end, does that job?
