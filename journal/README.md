@@ -37,6 +37,7 @@ Files and tests under `crates/catalog` that have `state` in their path are those
 | [From the close to the client](close-to-client.md) | Each step up to the client's last byte, and what was taken off it |
 | [Writers beside the crews](writers-beside-the-crews.md) | No part of an output settles before the last file, so the first crews to finish write it, and gather while the others work |
 | [The large grid](large-grid.md) | Runs on 2,000 real processes: a collapse, its end, and where the time now goes |
+| [Every wait for another box ends](waits-that-end.md) | A box is asked whether its work has moved. Waits for locks and shared answers looked like hangs at first |
 | [Stalled segments](stalled-segments.md) | To rebuild a segment's rows kept it down, so it is waited for |
 | [Rows of named keys](sifting.md) | Holders pick out one feeder's rows, and the query is no job |
 | [The figures of 0.8.0](figures-of-0.8.0.md) | Each run behind the manual's figures, with its commit |
