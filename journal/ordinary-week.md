@@ -13,6 +13,6 @@ So it can ask that an overload is raised in its first window, and that nothing h
 | A late collector while another box was dead | Its window was not run again within 90 s, and held the keys that were short in it. Why it waited was not traced. The two faults now come apart |
 | A restore without input | Earlier outages no longer owed anything, and so passed for backlogs that are being delivered. That is a known issue, and the check now backs up the input |
 
-The short form took 349 s in two runs, at a load of about 100 on 32 cores. Two earlier runs at 120 took about 420 s to their last event. The whole week has not been run.
+The short form passed five runs of five, with four seeds, in 301 to 349 s at a load of about 100 on 32 cores. Two earlier runs at 120 took about 420 s to their last event. The whole week has not been run.
 
 **What it does not show.** Deadlines, a stale alert, and the hold for a backlog that the default `--stale-after` ends, since it sets an hour. An island only raises in it. A forecast may go on firing after an overload, and it accepts that.
