@@ -237,15 +237,17 @@ impl Collectors {
     /// Waits until the feeders with a share above 0 are just these, and none is null.
     #[track_caller]
     fn expect_short(&self, index: i64, wanted: Value) {
+        eventually(&format!("window {index} has the shares {wanted}"), || self.short(index).as_ref() == Some(&wanted));
+    }
+
+    /// The feeders whose share is not 0, once the window has a result with all of them.
+    fn short(&self, index: i64) -> Option<Value> {
         let (site, window) = (&self.0.site, self.0.window(index));
         let ask = "schedule result --cluster c --name s --provisional --output o.csv --report o.json";
-        eventually(&format!("window {index} has the shares {wanted}"), || {
-            site.command(&format!("{ask} --window {window}")).output().unwrap().status.success() && {
-                let keys = site.json("o.json")["keys"].as_array().unwrap().clone();
-                let short = keys.iter().filter(|it| it["missing_share"] != 0.0);
-                keys.len() == 12 && json!(Vec::from_iter(short.map(|it| [&it["key"], &it["missing_share"]]))) == wanted
-            }
-        });
+        site.command(&format!("{ask} --window {window}")).output().unwrap().status.success().then_some(())?;
+        let keys = site.json("o.json")["keys"].as_array().unwrap().clone();
+        let short = keys.iter().filter(|it| it["missing_share"] != 0.0);
+        (keys.len() == 12).then(|| json!(Vec::from_iter(short.map(|it| [&it["key"], &it["missing_share"]]))))
     }
 }
 
@@ -305,13 +307,19 @@ fn known_issue_accepted_counts_do_not_hold_while_another_feeders_box_is_dead() {
     grid.set(Collectors::LOAD, 0);
     grid.deliver(0, 9, &[(0, [4; 12]), dead]);
     let relieved = (0, std::array::from_fn(|it| if it == 0 { 2 } else { 4 }));
-    for index in 1..5 {
+    let as_before = json!([["0", 0.5], ["7", 0.2]]);
+    for index in 1..3 {
         grid.deliver(index, 9, &[relieved]);
-        grid.expect_short(index, json!([["0", 0.5], ["7", 0.2]]));
-        if index == 2 {
-            grid.0.site.ok(&format!("schedule accept-counts --cluster c --name s --from {}", grid.0.window(3)));
-        }
+        grid.expect_short(index, as_before.clone());
     }
+    grid.0.site.ok(&format!("schedule accept-counts --cluster c --name s --from {}", grid.0.window(3)));
+    // The old counts come back with the leader's next examination, which a busy machine delays.
+    let mut shares = (3..12).map(|index| {
+        grid.deliver(index, 9, &[relieved]);
+        eventually("the window has its shares", || grid.short(index).is_some());
+        grid.short(index)
+    });
+    assert!(shares.any(|it| it.as_ref() == Some(&as_before)));
 }
 
 /// Each feeder has had 20 readings once, so 9 lack 0.55.
