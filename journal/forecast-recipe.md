@@ -65,7 +65,7 @@ The SQL was run from 384 origins with four weeks of history, on ten series of Op
 
 The rise at 15 minutes is one standard error. The wrong guess was that ranges would be enough: the forecast then ran to their edge and stayed there. A long dip that is not near 0 still does that.
 
-## Half the work
+## Less work
 
 A reference run of 100 generated feeders with four weeks took 17.7 CPU-seconds. Its profile was flat: a fifth for the fits, a fifth for four moving means, and most of the rest for sorting and copying eight rows for each quarter.
 

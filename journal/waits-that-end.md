@@ -51,3 +51,16 @@ What has stalled gets a stand-in within the one budget of hedges, and goes on be
 - The runner of a backfill keeps its fixed 600 s, and the client of a load asks only whether its box is healthy.
 - Nothing remembers a hung box for longer than its record of lateness, so each window finds it anew. Up to four stalls follow each other, which can cost a deadline of 15 s.
 - A hung steward is asked again at each survey, for 120 s. We did not try that.
+
+## What it costs on real boxes
+
+1fcf9285 and 21d1490a ran in turn on a machine of 32 cores, twice each, with new seeds, 12 faults, the leader struck and DuckDB's answers. The second also has the leader's self-examination and the fixes of memory. A third turn ran out of time.
+
+| | Seconds to the result | CPU-seconds in the whole window | Largest box, MiB |
+|---|---|---|---|
+| Fleet grid, before | 2.45, 2.39, 2.48, 2.76 | 217 to 224 | 239 |
+| After | 2.33, 2.28, 2.90, 2.36 | 226 to 241 | 254 |
+| Quarter grid, before | 2.58, 2.33 | 881, 782 | 450 |
+| After | 2.35, 2.33 | 792, 812 | 453 |
+
+The times are level. The fleet grid may take 3% more CPU. [On 2,000 boxes](large-grid-under-load.md) no stall made a second job or moved the lead.
