@@ -6,7 +6,7 @@
 
 **Cause.** A live result could take 30 s, and read 64 MiB of text, which it held at once. Behind those lay a limit of 8 MiB on its chunks and its output, and a cache that dropped a result after 100 s though an alert still followed it.
 
-**Fix.** The history is turned into chunks 4 MiB at a time, and those spill. A run may take its window. A client's gives way to an alert's after 30 s, and a result stays while it is asked for. The recipe [takes half the work](../forecast-recipe.md#half-the-work).
+**Fix.** The history is turned into chunks 4 MiB at a time, and those spill. A run may take its window. A client's gives way to an alert's after 30 s, and a result stays while it is asked for. The recipe [takes less work](../forecast-recipe.md#less-work).
 
 **Test.** `a_chain_has_a_live_result_of_over_8_mib_from_a_history_of_over_64` and `schedule_set_and_doctor_name_an_alert_that_has_outgrown_an_island` in `crates/xorcast/tests/processes/live_figures.rs`. No test has the longer time, or a client's giving way.
 

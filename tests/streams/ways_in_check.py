@@ -598,6 +598,13 @@ class Lines(unittest.TestCase):
             self.assertEqual(self.write('alone,meter=a kw="high"', box=box), 400)
         self.assertIn("2 were refused", xorcast("table feeds --table alone"))
 
+    def test_a_write_that_is_refused_whole_revives_no_stopped_source(self) -> None:
+        create("ended")
+        self.assertEqual(self.write("ended,meter=b kw=1"), 204)
+        xorcast("table stop-feeding --table ended --source @lines")
+        self.assertEqual(self.write('ended,meter=a kw="high"'), 400)
+        self.assertNotIn("refused", xorcast("table feeds --table ended"))
+
     def write_window(self, table: str, bad_lines: int, box: int = 0) -> None:
         """With 120 good rows, and the bad ones beside the first rows of the next."""
         good = [f"{table},meter={m} kw=1 {START + s}" for s in range(61) for m in "ab"]

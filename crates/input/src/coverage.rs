@@ -138,9 +138,20 @@ impl TableData {
         // Earlier ones were gaps already.
         let collected = self.first_receipt().unwrap_or(ALL_TIME.end)..ALL_TIME.end;
         for run in self.add_outages(found).within(collected) {
-            self.lost_covers.get_or_insert_default().insert((self.table.created_at, run.start), (run.end, now));
+            // An expired window's receipts are forgotten, and its result can never be run again.
+            for kept in self.never_expired_in(run.clone()).runs() {
+                self.lost_covers.get_or_insert_default().insert((self.table.created_at, kept.start), (kept.end, now));
+            }
             self.touch([run]);
         }
+    }
+
+    fn never_expired_in(&self, run: Range<Window>) -> Times {
+        let (mut times, window_s) = (Times::from_iter([run.clone()]), self.table.window_s);
+        let expired = self.expiries.0.range(run).filter(|(_, it)| it.had_begun);
+        times.take_out(expired.map(|(&window, _)| time_of(window, window_s)));
+        times.take_out(self.expired_runs.iter().map(|(&first, &last)| first..time_of(last, window_s).end));
+        times
     }
 
     /// Of loads that an earlier version took. The outages that were excused have had their final results.

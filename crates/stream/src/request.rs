@@ -192,11 +192,15 @@ impl Streams {
         Ok(taken)
     }
 
+    /// One that an operator has stopped is none.
     async fn is_source(&self, table: &str, source: &str) -> bool {
         let (shared, catalog) = (&self.0, &self.0.ingester.catalog);
-        let is_here = shared.streams.lock().contains_key(&(table.to_owned(), source.to_owned()));
-        let in_log = catalog.stream(table.into(), Source::named(source), catalog.deadline());
-        is_here || (!shared.ingester.live.is_adrift() && in_log.await.is_ok_and(|it| it.is_some()))
+        if !shared.ingester.live.is_adrift()
+            && let Ok(Some(stream)) = catalog.stream(table.into(), Source::named(source), catalog.deadline()).await
+        {
+            return stream.stopped_unix_ms.is_none();
+        }
+        shared.streams.lock().contains_key(&(table.to_owned(), source.to_owned()))
     }
 
     async fn read(&self, known: &Known, format: WriteFormat, request: &Request, now_unix_ms: i64) -> Result<Written> {

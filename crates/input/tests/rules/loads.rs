@@ -510,6 +510,17 @@ fn a_result_of_an_excused_window_is_void_while_later_loads_make_it_a_gap() {
 }
 
 #[test]
+fn corrections_on_both_sides_of_expired_receipts_void_no_result() {
+    let mut state = after([0, 1, 2, 3, 4].map(|it| receipt_via(BOX, "@c", nth(it), &[])));
+    let windows = [nth(2)].into();
+    let reading = state.read(TABLE, &windows, &std::collections::BTreeSet::new(), 0).unwrap();
+    apply(&mut state, [expire(0), expire(10_000_000)]);
+    assert!(state.window(TABLE, nth(2)).is_expired);
+    apply(&mut state, [load(vec![loaded(1, &[1]), loaded(3, &[3])])]);
+    assert!(!state.has_lost_cover(TABLE, &reading, &windows));
+}
+
+#[test]
 fn a_query_is_told_of_a_gap_after_its_neighbours_have_expired() {
     let state = after([load(vec![loaded(1, &[1]), loaded(3, &[3])]), expire(0), expire(10_000_000)]);
     assert!(state.window(TABLE, nth(3)).is_expired);
