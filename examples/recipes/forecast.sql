@@ -94,13 +94,14 @@ unheard AS (
                min(silent_kw) OVER (PARTITION BY listed_on ORDER BY last_n DESC RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS least_since
         FROM silences_and_switches)
   WHERE switched_to IS NOT NULL GROUP BY 1),
--- Nor more than the peaks of the switched meters that are no longer heard there, unless a new list has since added to the feeder.
+-- Nor more than the peaks of the switched meters that are no longer heard in full there, unless a new list has since added to the feeder.
 gone AS (
   SELECT feeder_id, sum(guests_kw) AS gone_kw
-  FROM (SELECT feeder_id, max(guests_kw) AS guests_kw, max(window_start) AS last_heard, arg_max(due, window_start) AS due,
+  FROM (SELECT feeder_id, max(guests_kw) AS guests_kw, arg_max(due, window_start) AS due,
+               bool_or(window_start = window_start() AND guests NOT LIKE '%?') AS is_heard,
                max(max(due) FILTER (WHERE window_start = window_start())) OVER (PARTITION BY feeder_id) AS due_now
-        FROM results.quarters WHERE guests IS NOT NULL OR window_start = window_start() GROUP BY feeder_id, guests)
-  WHERE last_heard < window_start() AND due >= coalesce(due_now, 0) GROUP BY 1),
+        FROM results.quarters WHERE guests IS NOT NULL OR window_start = window_start() GROUP BY feeder_id, rtrim(guests, '?'))
+  WHERE NOT is_heard AND due >= coalesce(due_now, 0) GROUP BY 1),
 usual_drops AS (SELECT feeder_id, quantile_disc(dropped_kw, 0.5) AS usual_dropped_kw FROM results.quarters GROUP BY 1)
 SELECT feeder_id, TIMESTAMP '1970-01-01' + n * INTERVAL '15 minutes' AS for_time,
        round(CASE WHEN is_bridged THEN near_kw ELSE kw END, 3) AS kw,

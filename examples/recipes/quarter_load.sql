@@ -36,9 +36,12 @@ feeders AS (
          coalesce(sum(peak_kw * late_share) FILTER (WHERE is_whole), 0) AS late_kw,
          coalesce(sum(peak_kw * (greatest(0, lacks) - late_share)) FILTER (WHERE is_whole), 0) AS dropped_kw,
          string_agg(DISTINCT listed_on, chr(9) ORDER BY listed_on) FILTER (WHERE is_guest) AS switched_from,
-         md5(string_agg(meter_id, chr(9) ORDER BY meter_id) FILTER (WHERE is_guest)) AS guests, sum(listed_kw) FILTER (WHERE is_guest) AS guests_kw,
+         -- A `?` says that some of the switched meters were heard only in part.
+         md5(string_agg(meter_id, chr(9) ORDER BY meter_id) FILTER (WHERE is_guest))
+           || CASE WHEN bool_or(is_guest AND is_late) THEN '?' ELSE '' END AS guests,
+         sum(listed_kw) FILTER (WHERE is_guest) AS guests_kw,
          avg(kw) * count(*) FILTER (WHERE peak_kw IS NOT NULL AND on_any_feeder = 0) AS unheard_kw
-  FROM judged GROUP BY 1)
+  FROM (SELECT *, max(late_share) OVER (PARTITION BY meter_id) > 0 AS is_late FROM judged) GROUP BY 1)
 -- Any other is silent. In full_kw, each that has none draws the others' mean, within silent_kw.
 -- A count of 0 would say that the feeder has no readings. So where only silent or unlisted meters gave any, they count as one more.
 SELECT feeder_id, round(kw, 3) AS kw, readings, greatest(meters, least(readings, 1)) AS meters,

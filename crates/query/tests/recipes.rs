@@ -598,6 +598,16 @@ fn a_switched_meter_that_is_silent_is_missed_though_another_like_it_has_come() {
 }
 
 #[test]
+fn a_switched_meter_that_is_heard_in_part_is_allowed_for_on_its_new_feeder() {
+    let (meters, own) = ("own,F1,1,60\nswitched,F2,3,90\ndead,F2,1,90\n", "10:15:00,own,F1,0,40");
+    let at_home = [own, "10:15:00,switched,F2,0,2", "10:20:00,switched,F2,0,2", "10:25:00,switched,F2,0,2"];
+    let away = [own, "10:15:00,switched,F1,0,2", "10:20:00,switched,F1,0,2", "10:25:00,switched,F1,0,2"];
+    assert_eq!(chain(meters, &at_home, &[&away, &away[..2]]), "");
+    assert_eq!(chain(meters, &at_home, &[&away[..2]]), "");
+    assert_eq!(chain(meters, &at_home, &[&away[..2], &away]), "False");
+}
+
+#[test]
 fn known_issue_a_switched_meter_that_was_not_heard_on_its_new_feeder_within_the_lookback_is_not_missed_there() {
     assert_eq!(chain("own,F1,1,60\nswitched,F2,1,99\n", &["10:15:00,own,F1,0,40"], &[]), "False");
 }
