@@ -58,3 +58,6 @@ At 21d1490a, on other machines and with every answer right:
 Other guests took up to 45% of a machine in the last row, whose largest box had 410 MiB. The logs of the third row showed its cause, which leaves one question:
 
 6. With downloads that end, does that job?
+
+It does. At e1d34b8c the push took 28 s, and all 40 clients had the right answer after 38 to 68 s, with one leader. The next job, with the leader killed and 13 other faults, took 39 s. The largest box had 387 MiB.
+That job began 115 s after the clients, so 47 s after the last had ended. The one that failed began within seconds of the last, but its segments were still full two minutes later.
