@@ -135,6 +135,14 @@ class Psql(unittest.TestCase):
             "SET\nSET\n3\n",
         )
 
+    def test_a_range_with_only_an_end_has_every_row_and_is_provisional(self) -> None:
+        self.assertRegex(
+            psql(
+                "SET xorcast.to TO '2027-01-05T10:15Z'", "SELECT count(*) FROM public.r"
+            ),
+            "^SET\nNOTICE: +the answer is provisional: .* 2027-01-05T09:45Z and earlier.*\n3\n$",
+        )
+
     def test_listing_tables_and_columns(self) -> None:
         for command in [r"\d", r"\dt"]:
             self.assertEqual(

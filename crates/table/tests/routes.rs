@@ -56,6 +56,10 @@ fn line_format() -> WriteFormat {
     WriteFormat::Lines { measurement: "t".into(), tick_ns: 1_000_000_000 }
 }
 
+fn garbled(lines: &[u8]) -> u64 {
+    xorcast_table::garbled_lines(lines, &["t".into()])
+}
+
 /// What has come by one route.
 struct Taken {
     table: Table,
@@ -86,22 +90,26 @@ impl Taken {
         self.rows.push(written.rows);
     }
 
-    /// They share their files, as a collector's do. Gives the number of their rows.
+    /// They share their files, as a collector's do. Gives the number of their rows, by the messages as they were sent.
     fn publish(&mut self, messages: &[impl Into<Bytes> + Clone]) -> usize {
-        let (mut json, mut lines) = (Vec::new(), Vec::new());
-        let mut keep = |row| match row {
-            MessageRow::Json(text) | MessageRow::Refused(text) | MessageRow::WholeCsv(text) => json.push(text),
-            MessageRow::LineProtocol(text) => lines.push(text),
-        };
-        messages.iter().for_each(|message| message_rows("t", &message.clone().into(), self.csv, &mut keep).unwrap());
+        let (mut json, mut lines, mut sent_lines) = (Vec::new(), Vec::new(), 0);
+        for message in messages.iter().cloned().map(Into::into) {
+            let before = lines.len();
+            let mut keep = |row| match row {
+                MessageRow::Json(text) | MessageRow::Refused(text) | MessageRow::WholeCsv(text) => json.push(text),
+                MessageRow::LineProtocol(text) => lines.push(text),
+            };
+            message_rows("t", &message, self.csv, &mut keep).unwrap();
+            if lines.len() > before {
+                let text = message.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&message).trim_ascii_start();
+                sent_lines += garbled(text) + measurements(text).unwrap().get("t").map_or(0, |it| it.rows);
+            }
+        }
         self.write(WriteFormat::Json, json.join("\n"));
         self.write(line_format(), lines.join("\n"));
         // The box counts these itself, beside those that the table refuses.
-        let garbled = xorcast_table::garbled_lines(lines.join("\n").as_bytes(), &["t".into()]);
-        self.bad_rows += garbled;
-        json.len()
-            + garbled as usize
-            + lines.iter().filter(|it| measurements(it.as_bytes()).unwrap().contains_key("t")).count()
+        self.bad_rows += garbled(lines.join("\n").as_bytes());
+        json.len() + sent_lines as usize
     }
 
     fn copy(&mut self, rows: &[Row]) {
@@ -158,6 +166,16 @@ fn a_message_of_csv_has_the_checks_of_a_file() {
             taken.publish(&[message]);
             assert_eq!((&*common::read(COLUMNS, taken.file()).unwrap(), taken.bad_rows), (good, bad), "{message}");
         }
+    }
+}
+
+#[test]
+fn each_garbled_line_of_a_message_is_one_bad_row() {
+    let good = "t,meter=a kw=1 1800000000\n";
+    for garbled in [&b"t kw"[..], b"t,meter=a note=\"x", b"other", b"other x=\"", b",", b"other,a=\xff x=1 1"] {
+        let mut taken = Taken::new(COLUMNS);
+        taken.publish(&[[good.as_bytes(), b"other x=1 1\n", garbled].concat(), good.into()]);
+        assert_eq!((taken.good_rows, taken.bad_rows), (2, 1), "{}", garbled.escape_ascii());
     }
 }
 

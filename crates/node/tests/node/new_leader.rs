@@ -46,14 +46,24 @@ async fn a_first_job_yields_to_the_final_one() {
     assert_eq!((first.state, second.counts.get("suspensions")), (JobState::Cancelled, None));
 }
 
+/// The first job is never suspended, and takes no longer than alone. The final one makes way once, and goes on when that has ended.
+async fn assert_first_job_goes_on(receipt_ms: i64) {
+    let (first, second) = jobs_with_a_late_receipt(25, receipt_ms).await;
+    assert_eq!((first.state, first.counts.get("suspensions")), (JobState::Committed, None));
+    assert_eq!(second.counts.get("suspensions"), Some(&1));
+    let (alone_ms, [first_end, second_end]) = (3 * 25_000 + 500, [&first, &second].map(|it| it.ended_unix_ms.unwrap()));
+    assert!(first_end - first.submitted_unix_ms < alone_ms, "{first:?}");
+    assert!(second_end - first_end < alone_ms, "{second:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_first_job_does_not_yield_once_half_of_the_deadline_has_gone() {
-    assert_eq!(jobs_with_a_late_receipt(25, 31_000).await.0.state, JobState::Committed);
+    assert_first_job_goes_on(31_000).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn after_the_cut_off_a_final_job_starts_at_once_and_a_long_first_job_goes_on() {
-    assert_eq!(jobs_with_a_late_receipt(25, 45_000).await.0.state, JobState::Committed);
+    assert_first_job_goes_on(45_000).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -376,7 +376,11 @@ fn a_warning_that_no_result_has_cleared_outlasts_a_forced_recovery_and_a_restore
     let is_held = |site: &Site| {
         let list = site.command("warning list --cluster c --json").output().unwrap().stdout;
         let list: serde_json::Value = serde_json::from_slice(&list).unwrap_or_default();
-        let is_own = |it: &serde_json::Value| it["key"] == "F1" && it["since"] == time(0) && it["unknown"].is_string();
+        // A box also lists what it has yet to hand in, and that is not the grid's word.
+        let is_grids = |reason: &str| !reason.contains("yet to take it over");
+        let is_own = |it: &serde_json::Value| {
+            it["key"] == "F1" && it["since"] == time(0) && it["unknown"].as_str().is_some_and(is_grids)
+        };
         list["island"] == false && list["firing"].as_array().is_some_and(|all| all.iter().any(is_own))
     };
     site.write("r.sql", "CREATE TABLE r (ts TIMESTAMP, feeder VARCHAR, kw BIGINT)");

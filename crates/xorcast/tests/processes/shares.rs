@@ -313,13 +313,16 @@ fn known_issue_accepted_counts_do_not_hold_while_another_feeders_box_is_dead() {
         grid.expect_short(index, as_before.clone());
     }
     grid.0.site.ok(&format!("schedule accept-counts --cluster c --name s --from {}", grid.0.window(3)));
-    // The old counts come back with the leader's next examination, which a busy machine delays.
-    let mut shares = (3..12).map(|index| {
+    // The old counts come back with the leader's next examination, which goes by the clock, and then they stay.
+    let first = (3..20).find(|&index| {
         grid.deliver(index, 9, &[relieved]);
+        std::thread::sleep(std::time::Duration::from_secs(1));
         eventually("the window has its shares", || grid.short(index).is_some());
-        grid.short(index)
+        grid.short(index).as_ref() == Some(&as_before)
     });
-    assert!(shares.any(|it| it.as_ref() == Some(&as_before)));
+    let next = first.expect("the old counts come back") + 1;
+    grid.deliver(next, 9, &[relieved]);
+    grid.expect_short(next, as_before);
 }
 
 /// Each feeder has had 20 readings once, so 9 lack 0.55.
