@@ -9,6 +9,7 @@ mod backfill;
 mod backup;
 mod commit;
 pub mod confirming;
+mod disk_trial;
 mod error;
 mod explain;
 mod feeds;

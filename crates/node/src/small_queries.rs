@@ -13,6 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 use xorcast_catalog::{Glance, PinnedInput};
 use xorcast_model::engine::{self, Conflicts, EngineError, Plan, Query, Resources, Sink, Source, Step, TokenRange};
+use xorcast_model::motion::{Motion, Waiting};
 use xorcast_model::{Blob, Cpu};
 use xorcast_net::Class;
 
@@ -38,6 +39,8 @@ const SIFTED_QUERIES_MAX: usize = 4;
 pub(crate) struct Room {
     pub resources: Resources,
     fetched_bytes: Semaphore,
+    /// Of those who wait for a turn. All move whenever one gets it.
+    queue: Motion,
     pub sifted_queries: Semaphore,
 }
 
@@ -46,6 +49,7 @@ impl Room {
         Self {
             resources,
             fetched_bytes: Semaphore::new(FETCHED_BYTES_MAX as usize),
+            queue: Motion::default(),
             sifted_queries: Semaphore::new(SIFTED_QUERIES_MAX),
         }
     }
@@ -53,7 +57,8 @@ impl Room {
     /// Whatever a client has run on this box waits here, before it copies or fetches any input. A large one runs alone.
     pub async fn turn_for(&self, input_bytes: u64) -> SemaphorePermit<'_> {
         let bytes = input_bytes.clamp(FETCHED_BYTES_MIN, FETCHED_BYTES_MAX) as u32;
-        self.fetched_bytes.acquire_many(bytes).await.expect("it is never closed")
+        let turn = async { Waiting::moving_while(|| false).until(self.fetched_bytes.acquire_many(bytes)).await };
+        self.queue.carry(turn).await.expect("it is never closed")
     }
 }
 

@@ -34,6 +34,7 @@ const BATCH_WEIGHT_MAX: usize = 1 << 16;
 const BATCHES_AT_ONCE_MAX: usize = 16;
 /// Of the input of one batch.
 const BATCH_AIRTIME_MAX: Duration = Duration::from_secs(5);
+/// A box of release 0.8.0 cannot tell whether its work moves.
 const BATCH_WAIT_MAX: Duration = Duration::from_secs(600);
 /// After a pass in which nothing could be committed.
 const RETRY_DELAY: Duration = Duration::from_secs(20);
@@ -142,7 +143,9 @@ impl Node {
             return Ok((jobs, None, unfit));
         }
         let call = self.link.call(runner, RUN_BATCH, Class::Repair, cbor::encode_compressed(&order));
-        let reply = timeout(BATCH_WAIT_MAX, call).await.map_err(Error::unavailable)?.map_err(Error::unavailable)?;
+        let reply = timeout(BATCH_WAIT_MAX, self.link.unless_hung(call)).await.map_err(Error::unavailable)?;
+        let hangs = || Error::unavailable(format!("{} hangs", self.link.grid().name(runner)));
+        let reply = reply.ok_or_else(hangs)?.map_err(Error::unavailable)?;
         let Done { volume, outputs } =
             cbor::decode::<Outcome>(&reply).map_err(Error::unavailable)?.map_err(Error::unavailable)?;
         jobs.truncate(outputs.len());

@@ -5,7 +5,7 @@ use minicbor::{Decode, Encode};
 use xorcast_archive::Writer;
 use xorcast_catalog::{PinnedInput, Volume};
 use xorcast_model::engine::STAGE_SEMANTICS;
-use xorcast_model::{Blob, Window, cbor};
+use xorcast_model::{Blob, Window, cbor, motion};
 
 use crate::services::RUN_BATCH;
 use crate::{Error, Node, Result};
@@ -58,7 +58,7 @@ impl Node {
         if engine != self.engine_version() {
             return Err(Error::unavailable("it runs another release"));
         }
-        let _room = self.room_for_volume(self.volume_weight_max()).await?;
+        let _room = motion::bounded(self.room_for_volume(self.volume_weight_max())).await?;
         let first = jobs.first().map(|(.., input)| input.query.clone()).unwrap_or_default();
         let shared = &self.plan_for_here(first).await.ok();
         let run = |(window, revision, input): (Window, u32, PinnedInput)| async move {

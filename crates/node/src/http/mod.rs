@@ -98,6 +98,7 @@ pub fn router(node: Node, tokens: Tokens, data_dir: &Path) -> io::Result<Router>
 fn add_to(routes: &mut Routes) {
     routes.get("/health", None, health, "Succeeds if the process runs");
     routes.get("/ready", None, ready, "Succeeds if the box can reach a leader that has a majority, and has caught up");
+    routes.get("/v1/disk", Role::Write, try_disk, "Answers once this box's disk has answered a small write");
     routes.get("/v1/status", Role::Read, status, "The grid as this box sees it");
     routes.get("/v1/tables", Role::Read, tables, "Lists tables");
     routes.get("/v1/windows", Role::Read, windows, "A table's windows, newest first");
@@ -224,6 +225,11 @@ async fn health() -> &'static str {
 
 async fn ready(State(api): State<Api>) -> Result<&'static str> {
     api.node.ready().await.map(|()| "ready\n")
+}
+
+async fn try_disk(State(api): State<Api>) -> Json<()> {
+    api.node.disk_trial.run().await;
+    Json(())
 }
 
 async fn status(State(api): State<Api>) -> Json<api::Status> {

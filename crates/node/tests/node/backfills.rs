@@ -1,13 +1,19 @@
 //! Backfills, and the query that a window keeps.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use futures::FutureExt;
+use tokio::time::{Instant, sleep};
 use xorcast_catalog::{Command, input};
+use xorcast_model::{Cpu, Work};
+use xorcast_net::Service;
 use xorcast_node::api::{Backfill, DismissRefusals};
 
 use crate::output;
 use crate::site::*;
+
+const RUN_BATCH: Service = Service(141);
 
 #[tokio::test(start_paused = true)]
 async fn a_window_keeps_its_query_until_a_backfill_which_outlives_its_leader() {
@@ -140,8 +146,8 @@ async fn a_backlog_runs_many_windows_at_once_and_takes_no_stale_input() {
     for node in site.network.grid().nodes() {
         site.network.intercept(node, |service, handler| {
             let asked = asked.clone();
-            std::sync::Arc::new(move |from, request| {
-                asked.send_if_modified(|it| service.0 == 141 && !std::mem::replace(it, true));
+            Arc::new(move |from, request| {
+                asked.send_if_modified(|it| service == RUN_BATCH && !std::mem::replace(it, true));
                 handler(from, request)
             })
         });
@@ -158,4 +164,46 @@ async fn a_backlog_runs_many_windows_at_once_and_takes_no_stale_input() {
         let all = [own_rows(index), if index == -WINDOWS { rows(0) } else { Vec::new() }].concat();
         assert_eq!(output(&site.nodes[1], &job.job_id, 0).await, xorcast_toy::reference("sort", &all), "{index}");
     }
+}
+
+/// How long the leader waits for the first batch if this befalls its runner, and whether it gets an answer.
+async fn first_batch(trouble: fn(&Cpu)) -> (u64, bool) {
+    const WINDOWS: i64 = 40;
+    let site = Site::small().await;
+    for index in -WINDOWS..0 {
+        site.ingest(0, index, "a").await;
+    }
+    site.cpus.iter().for_each(|cpu| cpu.set_simulated_costs(Duration::ZERO, Duration::from_millis(1_500)));
+    site.until_after_close(25_000).await;
+    let (begin, mut begun) = tokio::sync::mpsc::unbounded_channel();
+    for (node, cpu) in site.network.grid().nodes().zip(&site.cpus) {
+        site.network.intercept(node, |service, handler| {
+            let (begin, cpu) = (begin.clone(), cpu.clone());
+            if service != RUN_BATCH {
+                return handler;
+            }
+            Arc::new(move |from, request| {
+                let (answer, answered) = tokio::sync::oneshot::channel();
+                trouble(&cpu);
+                _ = begin.send(answered);
+                handler(from, request).inspect(|_| _ = answer.send(())).boxed()
+            })
+        });
+    }
+    site.schedule(-WINDOWS).await;
+    let (answered, began) = (begun.recv().await.unwrap(), Instant::now());
+    let is_answered = answered.await.is_ok();
+    (began.elapsed().as_secs(), is_answered)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_leaves_a_runner_that_hangs() {
+    let (waited_s, _) = first_batch(|cpu| cpu.set_simulated_hang(Some(Work::Planning))).await;
+    assert!(waited_s < 40, "{waited_s}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_waits_for_a_runner_that_is_slow() {
+    let (waited_s, is_answered) = first_batch(|cpu| cpu.set_simulated_cost(Duration::from_millis(1_500))).await;
+    assert!(is_answered && waited_s > 40, "{waited_s}");
 }

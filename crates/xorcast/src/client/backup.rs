@@ -23,7 +23,6 @@ const PATIENCE: Duration = Duration::from_secs(120);
 const TURN_WAIT_MAX: Duration = Duration::from_secs(600);
 /// For a large object, or a large catalog, on a thin link. A box that has stalled is given up sooner.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(3600);
-const SIGN_OF_LIFE_INTERVAL: Duration = Duration::from_secs(5);
 /// If so many boxes of a segment, each in touch with the leader, cannot read or store an object, the others there cannot either.
 const REFUSALS_MAX: usize = 2;
 /// A box that gave no answer, or is cut off, is asked last for this long.
@@ -67,17 +66,9 @@ impl BackupClient {
         let node =
             node.ok_or_else(|| (false, Error::unavailable(format!("the cluster's folder has no box {name}"))))?;
         let request = self.client.request(&node, method, path).body(body).timeout(ANSWER_WAIT_MAX);
-        let stalls = async {
-            loop {
-                sleep(SIGN_OF_LIFE_INTERVAL).await;
-                if self.client.probe(&node, "/health").await.is_err() {
-                    return Miss::Silent("timed out".into());
-                }
-            }
-        };
         let answer = tokio::select! {
             answer = async { Ok::<_, Miss>(send(request).await?.bytes().await?) } => answer,
-            miss = stalls => Err(miss),
+            error = self.client.silence_of(&node) => return Err((false, error)),
         };
         answer.map_err(|miss| (matches!(miss, Miss::Said(_)), miss.into_error(&node)))
     }

@@ -14,7 +14,6 @@ use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
-use parking_lot::Mutex;
 use reqwest::{Method, Response};
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
@@ -108,7 +107,7 @@ impl Client {
         let slices = segments.min(SLICES_MAX).min((length / SLICE_BYTES_MIN) as usize);
         let route = |slice| {
             let own = nodes.iter().skip(slice).step_by(slices).chain(&nodes).unique_by(|it| &it.name).cloned();
-            Self { http: self.http.clone(), token: self.token.clone(), nodes: Mutex::new(own.collect()) }
+            self.through(own.collect())
         };
         let routes = Vec::from_iter((0..slices).map(route));
         let fetch = async |slice, route: usize| routes[route].fetch_slice(job, (slice, slices), length, file).await;
@@ -232,6 +231,7 @@ fn sha256_of(mut file: &File) -> io::Result<String> {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
+    use parking_lot::Mutex;
 
     use super::*;
 
@@ -256,15 +256,7 @@ mod tests {
             tokio::time::sleep_until(first_byte_at).map(|()| "rows")
         };
         let routes = axum::Router::new().route("/v1/job/output", axum::routing::get(answer));
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let api = format!("http://{}", listener.local_addr().unwrap());
-        tokio::spawn(axum::serve(listener, routes).into_future());
-        let node = |it| {
-            let node = serde_json::json!({"name": format!("n{it}"), "segment": 0, "api": api, "data_dir": "", "spool_dir": ""});
-            serde_json::from_value(node).unwrap()
-        };
-        let nodes = Mutex::new(Vec::from_iter((0..20).map(node)));
-        let client = Client { http: crate::tls::client().no_proxy().build().unwrap(), token: String::new(), nodes };
+        let client = crate::client::testing::client_of(vec![routes; 20]).await;
         let file = tempfile::NamedTempFile::new().unwrap();
         client.fill(("job", false), Gap { file: file.as_file(), bytes: 0..4 }, file.path()).await.unwrap();
         assert_eq!(std::fs::read(file.path()).unwrap(), b"rows");

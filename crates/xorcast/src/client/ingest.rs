@@ -1,11 +1,10 @@
 //! Hands files to the one box that receives them.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use reqwest::Method;
-use xorcast_node::Error;
 use xorcast_node::api::{Acknowledged, Ingest, SendReceipt, Upload};
 use xorcast_node::http::INBOX_FOLDER;
 
@@ -14,8 +13,6 @@ use crate::cluster::NodeState;
 use crate::exit::bad_file;
 use crate::host::now_unix_ms;
 use crate::input::InputFile;
-
-const LIVENESS_PERIOD: Duration = Duration::from_secs(2);
 
 impl Client {
     /// Returns once all the files are acknowledged. Large files may take any time, but a silent box is given up.
@@ -57,9 +54,7 @@ impl Client {
     /// A box that this machine started reads the file where it is. Any other is sent a copy.
     pub(super) async fn hand_over(&self, node: &NodeState, file: &InputFile) -> Result<Upload> {
         let key = format!("{:032x}", rand::random::<u128>());
-        // Resolved, because a path such as /dev/stdin would mean something else to the box.
-        let link = |path| std::os::unix::fs::symlink(path, node.data_dir.join(INBOX_FOLDER).join(&key));
-        if node.process().is_none() || file.path.canonicalize().and_then(link).is_err() {
+        if node.process().is_none() || !self.link(node, file, &key).await? {
             let content = tokio::fs::File::open(&file.path).await.map_err(bad_file(&file.path))?;
             let request = self.request(node, Method::PUT, "/v1/upload").query(&[("key", &key)]).body(content);
             json::<()>(request).await.map_err(|miss| miss.into_error(node))?;
@@ -67,12 +62,12 @@ impl Client {
         Ok(Upload { name: file.name.clone(), key, is_whole: file.is_whole })
     }
 
-    pub(super) async fn silence_of(&self, node: &NodeState) -> Error {
-        loop {
-            tokio::time::sleep(LIVENESS_PERIOD).await;
-            if let Err(error) = self.probe(node, "/health").await {
-                return error;
-            }
-        }
+    /// Gives whether the box's inbox now has a link to the file.
+    async fn link(&self, node: &NodeState, file: &InputFile, key: &str) -> Result<bool> {
+        // A thread that waits for a disk can keep this process from ending.
+        self.try_disk(node).await?;
+        // Resolved, because a path such as /dev/stdin would mean something else to the box.
+        let Ok(path) = file.path.canonicalize() else { return Ok(false) };
+        Ok(tokio::fs::symlink(path, node.data_dir.join(INBOX_FOLDER).join(key)).await.is_ok())
     }
 }

@@ -1,16 +1,17 @@
 //! Spreads a load's files over the grid, and makes them count together.
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use reqwest::Method;
+use tokio::time::Instant;
 use xorcast_node::api::{Acknowledged, Load, Stage, StagedFile, Values};
 use xorcast_node::{Error, ErrorKind};
 
-use super::{Client, Turns, json};
+use super::{ANSWER_WAIT_MAX, Client, Turns, json};
 use crate::cluster::NodeState;
 use crate::input::InputFile;
 
@@ -38,14 +39,24 @@ impl Client {
         // One box of each segment, then another of each.
         let (mut nodes, mut seen) = (self.nodes.lock().clone(), BTreeMap::new());
         nodes.sort_by_cached_key(|node| *seen.entry(node.segment).and_modify(|count| *count += 1).or_insert(0));
+        // A box that took long to fail is asked last, or each of its files would wait as long.
+        let doubted = RefCell::new(BTreeSet::new());
+        let stage_on = async |node: &NodeState, file: &InputFile| {
+            let (began, outcome) = (Instant::now(), self.stage(node, table, source, values, file).await);
+            if outcome.is_err() && began.elapsed() >= ANSWER_WAIT_MAX {
+                doubted.borrow_mut().insert(node.name.clone());
+            }
+            outcome
+        };
         let attempt = async || {
             let bytes_done = Cell::new(0);
             let stage = async |(index, file): (usize, &InputFile)| {
-                let mut choices = nodes.iter().cycle().skip(index).take(BOXES_MAX);
-                let mut outcome =
-                    self.stage(choices.next().expect("a grid has boxes"), table, source, values, file).await;
+                let mut choices = Vec::from_iter(nodes.iter().cycle().skip(index).take(BOXES_MAX));
+                choices.sort_by_key(|it| doubted.borrow().contains(&it.name));
+                let mut choices = choices.into_iter();
+                let mut outcome = stage_on(choices.next().expect("a grid has boxes"), file).await;
                 while let Some(node) = choices.next().filter(|_| outcome.as_ref().is_err_and(may_pass)) {
-                    outcome = self.stage(node, table, source, values, file).await;
+                    outcome = stage_on(node, file).await;
                 }
                 bytes_done.set(bytes_done.get() + file.bytes);
                 progress(bytes_done.get());
@@ -94,9 +105,55 @@ impl Client {
         path: &str,
         request: &impl serde::Serialize,
     ) -> Result<T> {
-        tokio::select! {
-            answer = json(self.request(node, Method::POST, path).json(request)) => Ok(answer.map_err(|miss| miss.into_error(node))?),
-            error = self.silence_of(node) => Err(error.into()),
-        }
+        Ok(self.unless_silent(node, json(self.request(node, Method::POST, path).json(request))).await?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::routing::{get, post, put};
+    use axum::{Json, Router};
+    use serde_json::json;
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+    use crate::client::testing::client_of;
+
+    const HOUR: Duration = Duration::from_secs(3600);
+
+    fn fake_box(write_time: Duration, staging_time: Duration) -> Router {
+        let stage = async move |Json(_): Json<Stage>| {
+            sleep(staging_time).await;
+            Json(json!([{"name": "a", "rows": 1, "is_new": true}]))
+        };
+        Router::new()
+            .route("/health", get(async || ()))
+            .route("/v1/disk", get(move || sleep(write_time)))
+            .route("/v1/upload", put(async |_: String| Json(())))
+            .route("/v1/load/stage", post(stage))
+            .route("/v1/load", post(async |_: String| Json(true)))
+    }
+
+    /// In seconds, or `None` if it is not over within ten minutes.
+    async fn time_to_load(files: usize, boxes: [Router; 2]) -> Option<u64> {
+        // The paused clock then takes small steps while a request is in a socket.
+        tokio::spawn(stream::repeat(Duration::from_millis(10)).for_each(sleep));
+        let (client, file, began) = (client_of(boxes).await, tempfile::NamedTempFile::new().unwrap(), Instant::now());
+        let file = InputFile { owner: None, path: file.path().into(), name: "a".into(), bytes: 0, is_whole: true };
+        timeout(HOUR / 6, client.load("t", None, None, &vec![file; files], &[], drop)).await.ok()?.unwrap();
+        Some(began.elapsed().as_secs())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_load_leaves_a_box_whose_disk_hangs_and_waits_for_it_only_once() {
+        let boxes = [fake_box(HOUR, HOUR), fake_box(Duration::ZERO, Duration::ZERO)];
+        let took = time_to_load(4 * FILES_AT_ONCE_MAX, boxes).await;
+        assert!(took.is_some_and(|it| it < 150), "{took:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_load_stays_with_a_box_whose_disk_is_slow() {
+        let boxes = [fake_box(Duration::from_secs(45), HOUR / 12), fake_box(HOUR, HOUR)];
+        assert!(time_to_load(1, boxes).await.is_some());
     }
 }

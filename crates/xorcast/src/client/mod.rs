@@ -8,7 +8,10 @@ mod jobs;
 mod live;
 mod load;
 mod queries;
+#[cfg(test)]
+mod testing;
 mod turns;
+mod watch;
 
 use std::fs;
 use std::path::Path;
@@ -49,7 +52,6 @@ const PATIENCE: Duration = Duration::from_secs(30);
 /// How long a change waits for its turn, while the log carries out others, or a copy of this one.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(120);
 
-const DOWNLOAD_WAIT_MAX: Duration = Duration::from_secs(240);
 /// Between two pieces of an answer. One that moves may take any time.
 const STILLNESS_MAX: Duration = Duration::from_secs(20);
 
@@ -135,29 +137,6 @@ impl Client {
         self.any_box(PATIENCE, async |node| json(self.request(node, Method::POST, path).json(body)).await).await
     }
 
-    /// For a request that is too costly to hedge. Boxes take turns, and one that is silent is passed over.
-    pub async fn download(&self, path: &str, query: &impl Serialize) -> Result<Bytes, Error> {
-        let (give_up, mut nodes) = (Instant::now() + DOWNLOAD_WAIT_MAX, self.nodes.lock().clone());
-        // It grows, since a handshake over a long round trip takes longer.
-        let mut ready_wait = HEDGE_DELAY * 5;
-        loop {
-            nodes.shuffle(&mut rand::rng());
-            let node = &nodes[0];
-            let ask = async {
-                send(self.request(node, Method::GET, "/ready").timeout(ready_wait)).await?;
-                let request = self.request(node, Method::GET, path).query(query);
-                body(send_within(DOWNLOAD_WAIT_MAX / 4, request).await?).await
-            };
-            match self.unless_silent(node, ask).await {
-                Err(error) if error.kind == ErrorKind::Unavailable && Instant::now() < give_up => {
-                    ready_wait = ANSWER_WAIT_MAX.min(ready_wait + HEDGE_DELAY * 2);
-                    sleep_until(Instant::now() + HEDGE_DELAY).await
-                }
-                outcome => return outcome,
-            }
-        }
-    }
-
     /// Asks one box, once. An error does not name it.
     pub async fn get_from<T: DeserializeOwned>(&self, node: &NodeState, path: &str) -> Result<T, String> {
         json(self.request(node, Method::GET, path).timeout(ONE_BOX_WAIT_MAX)).await.map_err(|miss| match miss {
@@ -177,6 +156,11 @@ impl Client {
     pub async fn probe(&self, node: &NodeState, path: &str) -> Result<(), Error> {
         let request = self.http.get(format!("{}{path}", node.api)).timeout(ANSWER_WAIT_MAX);
         send(request).await.map(drop).map_err(|miss| miss.into_error(node))
+    }
+
+    /// A client with an order of boxes of its own.
+    fn through(&self, nodes: Vec<NodeState>) -> Self {
+        Self { http: self.http.clone(), token: self.token.clone(), nodes: Mutex::new(nodes) }
     }
 
     fn request(&self, node: &NodeState, method: Method, path: &str) -> RequestBuilder {
@@ -343,14 +327,7 @@ mod tests {
 
     /// Each copy gets its number, in the order of asking.
     async fn change(copy: impl AsyncFn(usize) -> Result<(), Miss>) -> Result<(), Error> {
-        let node = |it| {
-            let node =
-                serde_json::json!({"name": format!("n{it}"), "segment": 0, "api": "", "data_dir": "", "spool_dir": ""});
-            serde_json::from_value(node).unwrap()
-        };
-        let nodes = Mutex::new(Vec::from_iter((0..4).map(node)));
-        let (client, copies) =
-            (Client { http: tls::client().build().unwrap(), token: String::new(), nodes }, Cell::new(0));
+        let (client, copies) = (testing::client_of(vec![axum::Router::new(); 4]).await, Cell::new(0));
         client.change(async |_| copy(copies.replace(copies.get() + 1)).await).await
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use rand::seq::SliceRandom;
 use reqwest::{Method, RequestBuilder, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -10,12 +11,23 @@ use tokio::time::{Instant, sleep};
 use xorcast_node::api::Sql;
 use xorcast_node::{Error, ErrorKind};
 
-use super::{Client, HEDGE_DELAY, Miss, ONE_BOX_WAIT_MAX, PATIENCE, body, parsed, send, send_within};
+use super::{ANSWER_WAIT_MAX, Client, HEDGE_DELAY, Miss, ONE_BOX_WAIT_MAX, PATIENCE, body, parsed, send, send_within};
 use crate::cluster::NodeState;
 
 const SMALL_QUERY_WAIT_MAX: Duration = Duration::from_secs(5);
-const QUERY_WAIT_MAX: Duration = Duration::from_secs(900);
-const LONG_POLL_WAIT_MAX: Duration = Duration::from_secs(40);
+const QUERY: Waits = Waits { ready: ONE_BOX_WAIT_MAX, answer: Duration::from_secs(900), retries: PATIENCE };
+const LONG_POLL: Waits = Waits { answer: Duration::from_secs(40), ..QUERY };
+const DOWNLOAD: Waits =
+    Waits { ready: Duration::from_secs(1), answer: Duration::from_secs(60), retries: Duration::from_secs(240) };
+
+struct Waits {
+    /// For the first box to say that it is ready. It grows, since a handshake over a long round trip takes longer.
+    ready: Duration,
+    /// For an answer's start.
+    answer: Duration,
+    /// From the first failure on.
+    retries: Duration,
+}
 
 pub struct Answer {
     pub file: Bytes,
@@ -46,30 +58,27 @@ impl Client {
 
     pub async fn query(&self, request: &Sql) -> Result<Answer, Error> {
         let build = |node: &NodeState| self.request(node, Method::POST, "/v1/sql").json(request);
-        self.in_turn(QUERY_WAIT_MAX, build, Answer::of).await
+        self.in_turn(QUERY, build, Answer::of).await
     }
 
     /// For a request with `wait_ms`.
     pub async fn wait_for<T: DeserializeOwned>(&self, path: &str, query: &impl Serialize) -> Result<T, Error> {
         let build = |node: &NodeState| self.request(node, Method::GET, path).query(query);
-        self.in_turn(LONG_POLL_WAIT_MAX, build, parsed).await
+        self.in_turn(LONG_POLL, build, parsed).await
     }
 
-    pub(super) async fn unless_silent<T>(
-        &self,
-        node: &NodeState,
-        ask: impl Future<Output = Result<T, Miss>>,
-    ) -> Result<T, Error> {
-        tokio::select! {
-            answer = ask => answer.map_err(|miss| miss.into_error(node)),
-            error = self.silence_of(node) => Err(error),
-        }
+    /// Each begins at another box, so that many share the load.
+    pub async fn download(&self, path: &str, query: &impl Serialize) -> Result<Bytes, Error> {
+        let mut nodes = self.nodes.lock().clone();
+        nodes.shuffle(&mut rand::rng());
+        let build = |node: &NodeState| self.request(node, Method::GET, path).query(query);
+        self.through(nodes).in_turn(DOWNLOAD, build, body).await
     }
 
     /// It stays with a box for as long as that answers.
     async fn in_turn<T>(
         &self,
-        wait: Duration,
+        mut waits: Waits,
         build: impl Fn(&NodeState) -> RequestBuilder,
         read: impl AsyncFn(Response) -> Result<T, Miss>,
     ) -> Result<T, Error> {
@@ -77,14 +86,15 @@ impl Client {
         loop {
             let node = self.nodes.lock()[0].clone();
             let ask = async {
-                send(self.request(&node, Method::GET, "/ready").timeout(ONE_BOX_WAIT_MAX)).await?;
-                read(send_within(wait, build(&node)).await?).await
+                send(self.request(&node, Method::GET, "/ready").timeout(waits.ready)).await?;
+                read(send_within(waits.answer, build(&node)).await?).await
             };
             match self.unless_silent(&node, ask).await {
                 Err(error)
                     if error.kind == ErrorKind::Unavailable
-                        && Instant::now() < *give_up.get_or_insert(Instant::now() + PATIENCE) =>
+                        && Instant::now() < *give_up.get_or_insert(Instant::now() + waits.retries) =>
                 {
+                    waits.ready = ANSWER_WAIT_MAX.min(waits.ready + HEDGE_DELAY * 2);
                     sleep(HEDGE_DELAY).await;
                     let nodes = &mut *self.nodes.lock();
                     let is_first = nodes[0].name == node.name;
