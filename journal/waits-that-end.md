@@ -48,7 +48,7 @@ What has stalled gets a stand-in within the one budget of hedges, and goes on be
 
 - `until_overtaken` and the log's gatherers keep their own rules. They act within 0.1 s on a box that is *slower* than its neighbours, which a limit of 3 s on boxes that stand still cannot replace.
 - A thread that spins for ever counts as moving. One that hangs is found only at the second look, [since a slow disk blocks it too](bugs/slow-disk-seems-hung.md).
-- The runner of a backfill keeps its fixed 600 s, and the client of a load asks only whether its box is healthy.
+- A backfill and the client of a load [came later](bugs/load-waits-for-a-hung-disk.md).
 - Nothing remembers a hung box for longer than its record of lateness, so each window finds it anew. Up to four stalls follow each other, which can cost a deadline of 15 s.
 - A hung steward is asked again at each survey, for 120 s. We did not try that.
 
