@@ -6,8 +6,8 @@
 
 **Cause.** Since [each statement is answered in its turn](odbc-commit-loses-earlier-rows.md), none was read ahead.
 
-**Fix.** All that follows a `COMMIT` in a message is parsed first. If any of it cannot be read, the message is refused whole.
+**Fix.** All that follows a `COMMIT` in a message was parsed first. [That was too little](commit-before-an-unsupported-statement.md), and has been replaced.
 
-**Test.** `a_message_commits_nothing_unless_all_that_follows_can_be_read` in `crates/postgres/src/handlers.rs`.
+**Test.** `test_only_the_error_08007_follows_a_commit_in_its_message` in `tests/streams/senders_check.py`.
 
 **Cost.** A statement that is sound and not supported, such as `DELETE`, also keeps an earlier `COMMIT` of its message from running.

@@ -496,6 +496,39 @@ class Loads(unittest.TestCase):
             copy_in("", f"\ufeff{row}\r\n{row}\r\n")
         self.assertEqual(totals("saved"), "1,1.000")
 
+    def test_only_the_error_08007_follows_a_commit_in_its_message(self) -> None:
+        create_plain("ahead")
+        insert = f"INSERT INTO ahead VALUES ('a', '{iso(START)}', 1)"
+
+        def error_of(rest: str) -> str | None:
+            with connect() as db, self.assertRaises(psycopg.Error) as failure:
+                db.autocommit = True
+                db.execute(f"BEGIN; {insert}; COMMIT; {rest}".encode())
+            return failure.exception.sqlstate
+
+        for rest in [
+            "SELEC 1",
+            "SELECT 1; SELECT (1",
+            "INSERT INTO ahead VALUE (1",
+            "SET x = 1 + 1",
+            "DELETE FRO",
+            f"{insert} ON CONFLICT DO NOTHING",
+            f"{insert} RETURNING kw",
+            "INSERT INTO ahead SELECT * FROM ahead",
+            "SET TIME ZONE 'Europe/Berlin'",
+            "SHOW no_such_setting",
+            "VACUUM ahead",
+            "SELECT no_such_function(1)",
+        ]:
+            self.assertNotEqual(error_of(rest), "08007", rest)
+        self.assertEqual(error_of(insert.replace(", 1)", ", 'x')")), "08007")
+        with connect() as db:
+            db.autocommit = True
+            sound = "SET xorcast.provisional = on; SHOW TimeZone; SELECT 1"
+            db.execute(f"BEGIN; {insert}; COMMIT; {sound}; {insert}".encode())
+            self.assertRaises(psycopg.ProgrammingError, db.execute, "SELEC 1")
+        self.assertEqual(totals("ahead"), "3,3.000")
+
     def test_a_transaction_that_only_reads_cannot_write(self) -> None:
         create_plain("guarded")
         insert = f"INSERT INTO guarded VALUES ('a', '{iso(START)}', 1)"

@@ -5,6 +5,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::BytesMut;
 use futures::SinkExt;
@@ -117,6 +118,7 @@ async fn converse(
             outcome = work => outcome,
             () = hung_up(&mut reader, &mut unread), if !is_logging_in => return Ok(()),
         };
+        let outcome = outcome.map_err(|failure| session.owning_up_to_commit(failure));
         let ends_batch = ends_batch && !matches!(socket.state(), State::CopyInProgress(_));
         settle(&session, &mut socket, outcome.is_ok(), ends_batch);
         match outcome {
@@ -136,6 +138,7 @@ fn settle(
     has_succeeded: bool,
     ends_batch: bool,
 ) {
+    session.has_counted_rows.fetch_and(has_succeeded && !ends_batch, Relaxed);
     let mut scopes = session.scopes.lock();
     if !has_succeeded {
         scopes.fail();

@@ -2,6 +2,7 @@
 
 use std::fmt::Debug;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use async_trait::async_trait;
 use futures::{Sink, SinkExt};
@@ -165,11 +166,16 @@ impl SimpleQueryHandler for Session {
         C::Error: Debug,
         PgWireError: From<C::Error>,
     {
-        let mut statements = statements_of_message(sql).into_iter().peekable();
+        let mut statements = statements_of_message(sql).into_iter();
         while let Some(statement) = statements.next() {
             let statement = statement?;
+            let counts_rows = statement == Statement::Commit && self.scopes.lock().has_rows_to_commit();
+            if counts_rows && !self.has_counted_rows.load(Relaxed) {
+                statements = self.rehearse_all(statements.collect()).await?.into_iter();
+            }
             let response = self.respond(client, &statement, &[], &Format::UnifiedText).await?;
-            if statements.peek().is_none() {
+            self.has_counted_rows.fetch_or(counts_rows, Relaxed);
+            if statements.as_slice().is_empty() {
                 if !matches!(statement, Statement::Copy(..)) {
                     self.commit_rows_unless_in_block().await?;
                 }
@@ -200,22 +206,10 @@ fn statements_of_message(sql: &str) -> Vec<PgWireResult<Statement>> {
         Ok(all) if all.iter().rev().skip(1).any(is_copy) => {
             error(code::NOT_SUPPORTED, "a COPY must be the last statement of its message")
         }
-        Ok(mut all) => match first_unreadable_after_commit(&mut all) {
-            Some(refusal) => refusal,
-            None => return all,
-        },
+        Ok(all) => return all,
         Err(refusal) => refusal,
     };
     statement::leading_savepoints(sql).take(STATEMENTS_AT_ONCE_MAX).map(Ok).chain([Err(refusal)]).collect()
-}
-
-/// PostgreSQL reads a whole message first, so its clients take a syntax error to mean that nothing was committed.
-fn first_unreadable_after_commit(all: &mut Vec<PgWireResult<Statement>>) -> Option<PgWireError> {
-    let commit = all.iter().position(|it| matches!(it, Ok(Statement::Commit)))?;
-    match all[commit..].iter().position(Result::is_err) {
-        Some(refused) => all.swap_remove(commit + refused).err(),
-        None => all[commit..].iter().flatten().find_map(|it| it.check_syntax().err()),
-    }
 }
 
 pub struct Parser;
@@ -364,24 +358,5 @@ impl ExtendedQueryHandler for Session {
             *state = PortalExecutionState::Suspended(rows);
         }
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_message_commits_nothing_unless_all_that_follows_can_be_read() {
-        let commits = |rest: &str| {
-            let all = statements_of_message(&format!("BEGIN; INSERT INTO t VALUES (1); COMMIT; {rest}"));
-            all.into_iter().map_while(Result::ok).any(|it| it == Statement::Commit)
-        };
-        for rest in ["SELEC 1", "SELECT 1; SELECT (1", "INSERT INTO t VALUE (1", "SET x = 1 + 1", "DELETE FRO"] {
-            assert!(!commits(rest), "{rest}");
-        }
-        for rest in ["", "SELECT nothing FROM nowhere", "BEGIN; INSERT INTO t VALUES ('1'::numeric)", "SHOW TimeZone"] {
-            assert!(commits(rest), "{rest}");
-        }
     }
 }

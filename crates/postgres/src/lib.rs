@@ -1,6 +1,7 @@
 //! Answers queries over the PostgreSQL protocol. Each is one query of [`xorcast_node::Node`], and the rows
 //! that a transaction adds are one load.
 
+mod after_commit;
 mod answer;
 mod catalog;
 mod connection;

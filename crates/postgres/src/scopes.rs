@@ -117,6 +117,10 @@ impl Scopes {
         self.block.is_some()
     }
 
+    pub fn has_rows_to_commit(&self) -> bool {
+        !self.has_failed() && !self.pending.batches.is_empty()
+    }
+
     /// The rows to commit, and their request's ID.
     pub fn take_pending(&mut self) -> (Pending, Option<String>) {
         let pending = std::mem::take(&mut self.pending);

@@ -1,6 +1,7 @@
 //! What a connection remembers, and what its statements do.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -29,6 +30,8 @@ pub struct Session {
     pub copying: tokio::sync::Mutex<Option<Copying>>,
     /// Held while rows are committed.
     pub committing: tokio::sync::Mutex<()>,
+    /// By a `COMMIT` of the message that is under way.
+    pub has_counted_rows: AtomicBool,
     pub needs_tls: bool,
     pub held: Mutex<Held>,
     login: SetOnce<Login>,
@@ -47,11 +50,12 @@ struct Login {
 
 impl Session {
     pub fn new(server: Arc<Server>, needs_tls: bool) -> Self {
-        let (copying, committing) = Default::default();
+        let (copying, committing, has_counted_rows) = Default::default();
         Self {
             server,
             copying,
             committing,
+            has_counted_rows,
             needs_tls,
             held: Mutex::default(),
             login: SetOnce::new(),
@@ -134,7 +138,7 @@ impl Session {
         inference::infer(text, given, &settings, &self.server.node).await
     }
 
-    fn settings(&self) -> Settings {
+    pub fn settings(&self) -> Settings {
         let mut settings = self.scopes.lock().now.clone();
         settings.may_meet_old_boxes = self.server.node.may_have_old_boxes();
         settings

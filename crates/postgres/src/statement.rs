@@ -4,7 +4,6 @@
 use pgwire::error::PgWireResult;
 use sqlparser::dialect::GenericDialect;
 use sqlparser::keywords::Keyword;
-use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Location, Token, Tokenizer, Whitespace};
 use xorcast_model::postgres as dialect;
 
@@ -49,16 +48,6 @@ impl Statement {
     pub fn query(&self) -> Option<&Text> {
         let (Self::Query(text) | Self::CopyOut(text, _) | Self::Declare(_, text, _)) = self else { return None };
         Some(text)
-    }
-
-    /// Of a query or an `INSERT`. All others were read when they were told apart.
-    pub fn check_syntax(&self) -> PgWireResult<()> {
-        let Some(Text(pieces)) = (if let Self::Insert(text) = self { Some(text) } else { self.query() }) else {
-            return Ok(());
-        };
-        let words = pieces.iter().map(|it| if let Piece::Sql(sql) | Piece::Type(_, sql) = it { sql } else { " NULL " });
-        let parsed = Parser::parse_sql(&GenericDialect, &String::from_iter(words));
-        parsed.map(drop).map_err(|problem| error(code::BAD_SQL, problem))
     }
 }
 

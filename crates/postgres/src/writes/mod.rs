@@ -28,6 +28,7 @@ pub use self::syntax::{Target, copy, layout};
 use crate::inference::Inferred;
 use crate::parameters::{Value, declared_places, name};
 use crate::session::Session;
+use crate::settings::Settings;
 use crate::statement::Text;
 use crate::{code, error, refusal, report, rows};
 
@@ -212,6 +213,11 @@ impl Session {
     pub async fn commit_rows_unless_in_block(&self) -> PgWireResult<()> {
         if self.scopes.lock().is_in_block() { Ok(()) } else { self.commit_rows().await }
     }
+}
+
+/// Of an `INSERT` without parameters.
+pub fn check_form(text: &Text, settings: &Settings) -> PgWireResult<()> {
+    syntax::insert(&text.fill(&[], settings)?).map(drop)
 }
 
 fn check_size(batches: usize, bytes: usize) -> PgWireResult<()> {
