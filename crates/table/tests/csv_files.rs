@@ -384,3 +384,21 @@ fn a_batch_is_bounded_by_the_cells_that_it_makes_and_not_by_its_text() {
         assert!(read == rows.as_bytes());
     }
 }
+
+#[test]
+fn later_batches_of_a_block_settle_its_marks() {
+    let names = Vec::from_iter((0..900).map(|it| format!("c{it}")));
+    for (kind, doubtful, telling, first) in
+        [("DECIMAL(9, 3)", "109,310", "0,5", "A,109.310"), ("INT", "12.000", "12.000;0.5", "A,12")]
+    {
+        let columns = format!("meter_id VARCHAR, kw {kind}, {} VARCHAR", names.join(" VARCHAR, "));
+        let rows = format!("A;{doubtful}\n").repeat(2_000);
+        let read_with = |last: &str| {
+            let text = format!("meter_id;kw;{}\n{rows}A;{last}\n", names.join(";"));
+            read(&format!("({columns}) WITH (short_rows = 'pad')"), &text)
+        };
+        let all = read_with(telling).unwrap();
+        assert!(all.starts_with(&format!("{first},")) && all.lines().count() == 2_001);
+        assert!(read_with(doubtful).unwrap_err().contains("decimal_mark"));
+    }
+}

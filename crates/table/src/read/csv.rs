@@ -43,6 +43,8 @@ pub struct CsvFile {
     neighbours: Neighbours,
     cells: Vec<Span>,
     thousands: Thousands,
+    /// The last batch has left rows of its block.
+    is_block_begun: bool,
     /// What must stand above some of the file's rows for the table to read them as it does here.
     pub head: Vec<u8>,
     pub is_compressed: bool,
@@ -93,6 +95,7 @@ impl CsvFile {
             neighbours,
             cells,
             thousands,
+            is_block_begun: false,
             head,
             is_compressed,
             gives_any_last_row: false,
@@ -137,8 +140,12 @@ impl CsvFile {
                 self.check_row_names()?;
             }
             if self.options.decimal_mark.is_none() && !self.cells.is_empty() {
-                self.options.decimal_mark = self.decimal_mark_shown();
+                self.options.decimal_mark = self.decimal_mark_shown(&self.cells);
+                if is_full && !self.is_block_begun {
+                    self.note_marks_after(used);
+                }
             }
+            self.is_block_begun = is_full;
             self.check_swallowed_rows()?;
             if self.may_convert_a_header() {
                 self.check_later_headers()?;
@@ -263,15 +270,31 @@ impl CsvFile {
         Cells { text: &self.text.bytes, spans, position, width: self.header.keys.len(), quoting }
     }
 
+    /// A block's numbers are judged together, into however many batches it is cut. The rest is seen a row at a time.
+    fn note_marks_after(&mut self, start: usize) {
+        let (mut sieve, mut shown) = (self.sieve.clone(), self.options.decimal_mark);
+        let (text, mut thousands) = (&self.text.bytes, std::mem::take(&mut self.thousands));
+        rows::scan(self.text.ready(), start, self.header.delimiter, &mut Vec::new(), |row, first| {
+            if shown == Some('.') || sieve.sift(text, &self.header, row, first).is_err() {
+                return ControlFlow::Break(());
+            }
+            shown = self.decimal_mark_shown(row).or(shown);
+            thousands.note_points(row.iter().map(|cell| cell.of(text)));
+            row.clear();
+            ControlFlow::Continue(())
+        });
+        (self.options.decimal_mark, self.thousands) = (shown, thousands);
+    }
+
     /// The first block that has marks in its numbers settles the decimal mark for the file.
-    fn decimal_mark_shown(&self) -> Option<char> {
+    fn decimal_mark_shown(&self, spans: &[Span]) -> Option<char> {
         if self.options.thousands_mark.is_some() {
             return Some('.');
         }
         let columns = self.assembler.columns().map(|(field, _)| field.data_type()).zip(&self.header.origins);
         let fractional = columns.filter(|(data_type, _)| data_type.is_numeric() && !data_type.is_integer());
         let cells = fractional.flat_map(|(data_type, origin)| {
-            let cells = origin.positions().into_iter().flat_map(|at| self.column(&self.cells, at).iter());
+            let cells = origin.positions().into_iter().flat_map(|at| self.column(spans, at).iter());
             cells.filter(|cell| !thousands::is_doubtful(data_type, cell))
         });
         // A marker such as -999.9 may have a point among readings with commas.

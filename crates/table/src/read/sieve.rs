@@ -7,6 +7,7 @@ use super::rows::{self, Span};
 use crate::limits::{FOOTER_LINES_MAX, HEADER_LINES_MAX};
 use crate::options::Options;
 
+#[derive(Clone)]
 pub struct Sieve {
     /// The first bytes of lines that may be no rows.
     is_suspect: [bool; 256],

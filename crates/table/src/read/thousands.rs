@@ -46,19 +46,22 @@ pub struct Thousands {
 }
 
 impl Thousands {
+    pub fn note_points<'a>(&mut self, mut cells: impl Iterator<Item = &'a [u8]>) {
+        self.has_shown_point = self.has_shown_point || cells.any(|it| it.contains(&b'.') && is_fraction(content(it)));
+    }
+
     /// Those in which a batch has such a number. `cells_of` gives a column's cells, if they are text.
     pub fn doubtful_columns<'a, C: Iterator<Item = &'a [u8]>>(
         &mut self,
         assembler: &Assembler,
         options: &Options,
-        mut all_cells: impl Iterator<Item = &'a [u8]>,
+        all_cells: impl Iterator<Item = &'a [u8]>,
         cells_of: impl Fn(usize) -> Option<C>,
     ) -> Vec<usize> {
         if options.decimal_mark.is_some() || !assembler.columns().any(|it| is_whole(it.0.data_type())) {
             return Vec::new();
         }
-        self.has_shown_point =
-            self.has_shown_point || all_cells.any(|cell| cell.contains(&b'.') && is_fraction(content(cell)));
+        self.note_points(all_cells);
         let is_in_doubt = |(column, (field, markers)): (usize, (&Field, &Markers))| {
             let cells = || cells_of(column).filter(|_| is_whole(field.data_type())).into_iter().flatten();
             let is_small = |cell| is_first_group(cell) && !markers.has(cell, Numbers::PLAIN, options);
