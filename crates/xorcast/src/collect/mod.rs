@@ -1,5 +1,6 @@
 //! `xorcast collect`: from an MQTT broker to the box's inbox for streams. A message is acknowledged once its rows are synced.
 
+mod claim;
 mod folder;
 mod heard;
 mod pulse;
@@ -21,6 +22,7 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
 use xorcast_node::stream::OWN_SOURCE;
 
+use self::claim::Claim;
 use self::folder::{Folder, SESSION_FILE};
 use self::heard::{HEARD_FILE, Heard};
 use self::pulse::Connection;
@@ -95,6 +97,7 @@ struct Collector {
     args: Args,
     folder: Arc<Mutex<Folder>>,
     heard: Arc<Mutex<Heard>>,
+    claim: Claim,
     /// What has been said of why the broker is out of reach.
     trouble: String,
 }
@@ -111,9 +114,10 @@ pub async fn collect(args: Args) -> Result<()> {
     }
     let folder = Folder::open(&args.spool, &args.table, &source, format!("{:?}", args.precision).to_lowercase())?;
     let options = options(&args, &folder)?;
+    let claim = Claim::open(&folder, options.client_id(), &client_id(&folder)?)?;
     let path = folder.path_of(HEARD_FILE);
     let heard = Arc::new(Heard::open(path.clone()).map_err(bad_file(&path))?.into());
-    let mut collector = Collector { args, folder: Arc::new(folder.into()), heard, trouble: String::new() };
+    let mut collector = Collector { args, folder: Arc::new(folder.into()), heard, claim, trouble: String::new() };
     loop {
         let error = match knock(&options).await {
             Ok(()) => collector.connect(&options).await?,
@@ -275,10 +279,13 @@ impl Collector {
     async fn begin(&mut self, client: &AsyncClient, is_session_present: bool, was_unanswered: bool) -> Result<Plan> {
         let noted = self.on_disk(|folder| folder.read(SESSION_FILE)).await?;
         let session = noted.and_then(|it| serde_json::from_str(&it).ok()).unwrap_or_else(Session::unknown);
-        let report = if session == Session::default() { Folder::report_beginning } else { Folder::report_return };
+        let (claim, is_new) = (self.claim.clone(), session == Session::default());
+        // An unanswered try may have made that session.
+        self.on_disk(move |folder| claim.stake(folder, is_session_present && !was_unanswered, is_new)).await?;
+        let report = if is_new { Folder::report_beginning } else { Folder::report_return };
         self.on_disk(report).await?;
         // If the broker had lost the session, that try has made an empty one, which it now calls present.
-        let keeps_all = self.args.broker_keeps_all && (!was_unanswered || session == Session::default());
+        let keeps_all = self.args.broker_keeps_all && (!was_unanswered || is_new);
         let plan = session.plan(&self.args.topic, is_session_present, keeps_all);
         if plan.has_lost_messages {
             eprintln!("warning: {MISSED_MESSAGES}");
