@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use chrono::DateTime;
 use futures::{StreamExt, stream};
 use sqlparser::dialect::GenericDialect;
+use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Token, Tokenizer};
 use xorcast_catalog::results_definition;
 use xorcast_live::Label;
@@ -16,21 +17,23 @@ use crate::{Answer, Error, Node, OutputFile, Result, api};
 
 /// In lower case. `live` may also be somebody's name for a table, so one of them must stand where only a table can.
 fn named_schedules(sql: &str) -> BTreeSet<String> {
-    let sql = without_comments_and_texts(sql).to_lowercase().replace('"', "");
-    let words =
-        Vec::from_iter(sql.split(|c: char| !c.is_alphanumeric() && !"-_.".contains(c)).filter(|it| !it.is_empty()));
-    let is_table = |pair: &[&str]| ["from", "join", "describe"].contains(&pair[0]) && pair[1].starts_with(LIVE_PREFIX);
-    let names = words.iter().filter_map(|it| it.strip_prefix(LIVE_PREFIX)).map(str::to_owned);
-    if words.windows(2).any(is_table) { names.collect() } else { BTreeSet::new() }
-}
-
-fn without_comments_and_texts(sql: &str) -> String {
-    let spell = |token: &Token| match token {
-        Token::Word(_) | Token::Number(..) | Token::Period => token.to_string(),
-        _ => " ".to_owned(),
+    // Its parser will say what is wrong with text that has no tokens.
+    let mut tokens = Tokenizer::new(&GenericDialect, sql).tokenize().unwrap_or_default();
+    tokens.retain(|it| !matches!(it, Token::Whitespace(_)));
+    let name_at = |at: usize| {
+        let (Token::Word(first), rest) = tokens[at..].split_first()? else { return None };
+        let parts =
+            rest.chunks(2).map_while(|it| if let [Token::Period, Token::Word(it)] = it { Some(it) } else { None });
+        let name = Vec::from_iter([first].into_iter().chain(parts).map(|it| it.value.as_str())).join(".");
+        name.to_lowercase().strip_prefix(LIVE_PREFIX).map(str::to_owned)
     };
-    // Its parser will say what is wrong with it.
-    Tokenizer::new(&GenericDialect, sql).tokenize().map_or(sql.to_owned(), |tokens| tokens.iter().map(spell).collect())
+    let is_table = |at: usize| {
+        let before = tokens[..at].iter().rfind(|it| **it != Token::LParen);
+        matches!(before, Some(Token::Word(it)) if matches!(it.keyword, Keyword::FROM | Keyword::JOIN | Keyword::DESCRIBE))
+    };
+    let starts = (0..tokens.len()).filter(|&at| tokens[..at].last() != Some(&Token::Period));
+    let names = Vec::from_iter(starts.filter_map(|at| Some((at, name_at(at)?))));
+    if names.iter().any(|(at, _)| is_table(*at)) { names.into_iter().map(|it| it.1).collect() } else { BTreeSet::new() }
 }
 
 impl Node {
@@ -107,6 +110,7 @@ mod tests {
     fn a_table_that_is_called_live_keeps_its_columns() {
         let names = |sql| Vec::from_iter(named_schedules(sql));
         assert_eq!(names("SELECT * FROM\n LIVE.\"My-load\", live.b"), ["b", "my-load"]);
+        assert_eq!(names("FROM (live . a JOIN \"live.b\" USING (k)), live.c.d"), ["a", "b", "c.d"]);
         assert!(names("SELECT a, live.load FROM readings live").is_empty());
     }
 
