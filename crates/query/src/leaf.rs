@@ -38,6 +38,8 @@ pub struct Joined {
 pub struct Leaf {
     pub origin: Origin,
     pub schema: SchemaRef,
+    /// Of a table as the SQL names it, [`xorcast_table::Table::made_of_dates`].
+    pub made_of_dates: Vec<usize>,
 }
 
 impl TableSource for Leaf {
@@ -55,7 +57,7 @@ impl Leaf {
 
 /// A leaf that can stand in for any plan with these columns.
 pub fn scan(origin: Origin, columns: &DFSchemaRef) -> LogicalPlan {
-    scan_of(Leaf { origin, schema: stored_schema(columns) }, None, columns)
+    scan_of(Leaf { origin, schema: stored_schema(columns), made_of_dates: Vec::new() }, None, columns)
 }
 
 fn scan_of(leaf: Leaf, projection: Option<Vec<usize>>, columns: &DFSchemaRef) -> LogicalPlan {
@@ -93,7 +95,7 @@ pub fn joined(joined: Joined, is_read: impl Fn(&Column) -> bool) -> Result<Logic
     let columns = rows.projected_schema.join(&DFSchema::try_from(stored_schema(&values))?)?;
     let read = places.zip(columns.columns()).filter(|(_, column)| is_read(column));
     let (places, read): (Vec<_>, Vec<_>) = read.map(|(place, _)| place).unzip();
-    let leaf = Leaf { origin: Origin::Joined(Arc::new(joined)), schema: Arc::new(stored) };
+    let leaf = Leaf { origin: Origin::Joined(Arc::new(joined)), schema: Arc::new(stored), made_of_dates: Vec::new() };
     Ok(scan_of(leaf, Some(places), &Arc::new(only_columns(&columns, &read)?)))
 }
 

@@ -74,6 +74,11 @@ impl Table {
             .map(|it| if let ColumnNote::Roundings(count) = note_of(it)? { Some(count) } else { None })
     }
 
+    /// The columns that are [`ColumnNote::MadeOfDates`].
+    pub fn made_of_dates(&self) -> Vec<usize> {
+        self.schema.fields().iter().positions(|it| note_of(it) == Some(ColumnNote::MadeOfDates)).collect()
+    }
+
     pub fn is_lookup(&self) -> bool {
         self.options.is_lookup
     }
@@ -308,7 +313,7 @@ fn noted(field: Field, column: &ColumnDef) -> Field {
     let field = field.with_metadata([(NOTE.to_owned(), note.to_string())]);
     match note {
         ColumnNote::Zone(zone) => field.with_data_type(DataType::Timestamp(TimeUnit::Microsecond, Some(zone.into()))),
-        ColumnNote::Roundings(_) => field,
+        ColumnNote::Roundings(_) | ColumnNote::MadeOfDates => field,
     }
 }
 

@@ -13,6 +13,8 @@ pub enum ColumnNote {
     Zone(String),
     /// A DOUBLE is a mean or quotient of exact numbers, or is made of such, and was rounded to a float so often.
     Roundings(u8),
+    /// A TIMESTAMP such as `day + INTERVAL '1 day'`, which like that day is in no zone.
+    MadeOfDates,
 }
 
 impl ColumnNote {
@@ -20,6 +22,7 @@ impl ColumnNote {
         match comment.split_once(' ')? {
             ("zone", name) => Some(Self::Zone(name.into())),
             ("roundings", count) => count.parse().ok().map(Self::Roundings),
+            ("made", "of dates") => Some(Self::MadeOfDates),
             _ => None,
         }
     }
@@ -41,6 +44,7 @@ impl fmt::Display for ColumnNote {
         match self {
             Self::Zone(name) => write!(out, "zone {name}"),
             Self::Roundings(count) => write!(out, "roundings {count}"),
+            Self::MadeOfDates => write!(out, "made of dates"),
         }
     }
 }

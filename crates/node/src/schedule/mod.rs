@@ -140,9 +140,7 @@ impl Node {
             Rank { priority: priority.or(earlier.as_ref().map(|it| it.rank.priority)).unwrap_or(0), ..Rank::default() };
         let set = RankedSchedule { name: name.clone(), schedule: schedule.clone(), rank, reach: reach.clone() };
         let before = match &earlier {
-            Some(earlier) if result_notes::has_instants(&plan.result_columns) => {
-                self.own_columns(earlier, &all).await?
-            }
+            Some(earlier) if result_notes::has_zones(&plan.result_columns) => self.own_columns(earlier, &all).await?,
             _ => Vec::new(),
         };
         let (columns, by) = (result_notes::forms_for_readers(&plan.result_columns, &before), self.stamp(who));

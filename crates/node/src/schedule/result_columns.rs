@@ -87,7 +87,7 @@ impl Node {
         of: &RankedSchedule,
         mut columns: Vec<String>,
     ) -> Result<Vec<String>> {
-        if result_notes::has_instants(&columns) && self.catalog.rules().has(Rule::ZonesOfResults) {
+        if result_notes::has_zones(&columns) && self.catalog.rules().has(Rule::ZonesOfResults) {
             let is_present = |job: &Job| {
                 job.sql == of.schedule.sql
                     && job.pin.results.values().map(|it| &it.columns).eq(of.reach.results.values())

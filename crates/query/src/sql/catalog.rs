@@ -122,7 +122,8 @@ impl ContextProvider for Catalog<'_> {
             Field::new(field.name().to_lowercase(), field.data_type().clone(), field.is_nullable() || self.all_nullable)
         };
         let schema = Arc::new(Schema::new(table.schema().fields().iter().map(lower).collect_vec()));
-        Ok(Arc::new(Leaf { origin: Origin::Stored(Source::Table(table.name().to_owned())), schema }))
+        let origin = Origin::Stored(Source::Table(table.name().to_owned()));
+        Ok(Arc::new(Leaf { origin, schema, made_of_dates: table.made_of_dates() }))
     }
 
     fn get_table_function_source(&self, name: &str, args: Vec<Expr>) -> Result<Arc<dyn TableSource>> {

@@ -66,7 +66,7 @@ use xorcast_model::engine::{ColumnNote, Query};
 use xorcast_table::Table;
 
 use self::names::Marks;
-use self::postgres::quotients::{self, Roundings};
+use self::postgres::quotients;
 
 pub use arithmetic::checked;
 pub use bounds::{USUAL_ROW_BYTES_MAX, copied_constant_bytes, may_swell};
@@ -98,14 +98,15 @@ pub struct Compiled {
 }
 
 pub fn compile(query: &Query, tables: &[Table]) -> Result<Compiled> {
-    let (plan, header, tables, roundings) = analyze(query, tables)?;
+    let (plan, header, tables, notes) = analyze(query, tables)?;
     let passes = [time::microseconds::apply, comparisons::apply, layers::apply, correlated::apply, semantics::apply];
     let plan = passes.iter().try_fold(plan, |plan, pass| pass(plan))?;
-    let note = |(field, roundings): (&FieldRef, Roundings)| match field.data_type() {
-        DataType::Float64 => roundings.map(ColumnNote::Roundings),
-        other => time::zones::note(other),
+    let note = |(field, note): (&FieldRef, Option<ColumnNote>)| match (field.data_type(), note) {
+        (DataType::Float64, note @ Some(ColumnNote::Roundings(_)))
+        | (DataType::Timestamp(_, None), note @ Some(ColumnNote::MadeOfDates)) => note,
+        (other, _) => time::zones::note(other),
     };
-    let notes = plan.schema().fields().iter().zip(roundings).map(note).take(header.len()).collect();
+    let notes = plan.schema().fields().iter().zip(notes).map(note).take(header.len()).collect();
     let plan = optimizer::optimize(bounds::on_calls(time::zones::in_output(plan)?)?, query.now_unix_ms)?;
     let (plan, order) = order::of_output(guards::apply(plan)?)?;
     let plan = keys::apply(bounds::on_operators(plan)?, &tables)?;
@@ -120,8 +121,8 @@ pub fn compile(query: &Query, tables: &[Table]) -> Result<Compiled> {
     })
 }
 
-/// The plan with its types, the rest as [`read`] gives it, and which of its columns are means or quotients.
-type Analyzed<'a> = (LogicalPlan, Vec<String>, Vec<&'a Table>, Vec<Roundings>);
+/// The plan with its types, the rest as [`read`] gives it, and what its columns are made of.
+type Analyzed<'a> = (LogicalPlan, Vec<String>, Vec<&'a Table>, Vec<Option<ColumnNote>>);
 
 fn analyze<'a>(query: &Query, tables: &'a [Table]) -> Result<Analyzed<'a>> {
     use postgres::{numeric, rounding};
@@ -133,8 +134,7 @@ fn analyze<'a>(query: &Query, tables: &'a [Table]) -> Result<Analyzed<'a>> {
     };
     let (plan, header, used) = read(sql, tables, window.clone(), |_| {})?;
     let (plan, has_plain_numerics) = (repaired(plan)?, numeric::is_in(sql));
-    let (roundings, is_postgres) =
-        (quotients::of_outputs(&plan, &used), sql.contains(xorcast_model::postgres::EXACT_ROUNDING));
+    let (notes, is_postgres) = (notes_of(&plan, &used)?, sql.contains(xorcast_model::postgres::EXACT_ROUNDING));
     let plan = if is_postgres && quotients::any_decides(&plan)? {
         let exact = repaired(read_with(sql, tables, window, rounding::respell_means, true)?.0)?;
         let exact = numeric::mend_uses(quotients::mend_stored(exact, &used)?, has_plain_numerics)?;
@@ -147,7 +147,19 @@ fn analyze<'a>(query: &Query, tables: &'a [Table]) -> Result<Analyzed<'a>> {
             plan => plan,
         })?
     };
-    Ok((plan, header, used, roundings))
+    Ok((plan, header, used, notes))
+}
+
+/// Only the plan as written shows these.
+fn notes_of(plan: &LogicalPlan, tables: &[&Table]) -> Result<Vec<Option<ColumnNote>>> {
+    let may_be_time = |it: &FieldRef| it.data_type().is_temporal();
+    let dated =
+        if plan.schema().fields().iter().any(may_be_time) { time::dated::of_outputs(plan)? } else { Vec::new() };
+    let note = |(at, roundings): (usize, Option<u8>)| match dated.get(at) {
+        Some(true) => Some(ColumnNote::MadeOfDates),
+        _ => roundings.map(ColumnNote::Roundings),
+    };
+    Ok(quotients::of_outputs(plan, tables).into_iter().enumerate().map(note).collect())
 }
 
 /// The plan as written, its header, and the tables that it names.

@@ -129,3 +129,20 @@ fn a_roll_up_that_kept_its_sql_while_the_zone_below_changed_has_no_day() {
     let refusal = zones.ask("SELECT v::DATE FROM results.up");
     assert!(refusal.contains("with AT TIME ZONE"), "{refusal}");
 }
+
+#[test]
+fn a_stored_time_that_is_made_of_dates_is_read_in_an_instants_zone() {
+    let (zones, next) = (Zones::new(), "SELECT t::DATE + INTERVAL '1 day' AS v, t AS u FROM r");
+    let tests = "v = time_bucket(INTERVAL '1 day', u, 'Europe/Paris') AS a, \
+        u = u AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Paris' AT TIME ZONE 'Europe/Paris' AS b";
+    zones.set("next", next, "csv");
+    zones.set("up", &format!("SELECT v, u, {tests} FROM results.next"), "parquet");
+    for table in [&format!("({next} WHERE ts >= '{}')", zones.first), "results.next", "latest.next", "results.up"] {
+        assert_eq!(zones.ask(&format!("SELECT v, {tests} FROM {table}")), "2026-07-01T00:00:00Z,True,True", "{table}");
+    }
+    assert_eq!(zones.ask("SELECT a, b FROM results.up"), "True,True");
+    // A time in UTC that an earlier SQL stored stays one.
+    zones.set("mixed", "SELECT t - INTERVAL '30 minutes' AS v, t AS u FROM r", "csv");
+    zones.set("mixed", next, "csv");
+    assert_eq!(zones.ask(&format!("SELECT {tests} FROM results.mixed")), "True,True");
+}

@@ -13,6 +13,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use itertools::Itertools;
 
 use super::zones::has_own_zone;
+use crate::leaf::Leaf;
 
 /// A key in a field's metadata, with a digit for each of its [`leaves`]. It never gets into a plan.
 const MARK: &str = "made of dates";
@@ -63,6 +64,11 @@ pub fn has_named_zone(plan: &LogicalPlan) -> Result<bool> {
 /// The columns of these plans. If they `may_meet_zones`, those that are made of dates are marked, which takes a walk.
 pub fn schema_of(plans: &[&LogicalPlan], may_meet_zones: bool) -> Result<DFSchema> {
     if may_meet_zones { marked(plans) } else { Ok(merge_schema(plans)) }
+}
+
+/// Whether each of its columns is plain, and made of dates.
+pub fn of_outputs(plan: &LogicalPlan) -> Result<Vec<bool>> {
+    Ok(origins(plan)?.into_iter().map(|it| it == [Origin::Dates]).collect())
 }
 
 fn marked(plans: &[&LogicalPlan]) -> Result<DFSchema> {
@@ -200,6 +206,13 @@ fn origins(plan: &LogicalPlan) -> Result<Vec<Vec<Origin>>> {
             let mut inner = origins(&it.input)?.into_iter().map(|it| it.into_iter().cycle()).collect_vec();
             let columns = it.dependency_indices.iter().enumerate();
             Ok(columns.map(|(at, &from)| inner[from].by_ref().take(leaves_of(at)).collect()).collect())
+        }
+        _ if let Some((leaf, _)) = Leaf::of(plan) => {
+            let is_dated =
+                |at| leaf.made_of_dates.contains(&at) || *leaf.schema.field(at).data_type() == DataType::Date32;
+            Ok((0..width)
+                .map(|at| vec![if is_dated(at) { Origin::Dates } else { Origin::Times }; leaves_of(at)])
+                .collect())
         }
         _ => by_name(),
     }
