@@ -37,6 +37,8 @@ use crate::{Blob, CheckedPath, Digest, IntakeRules, Window};
 /// without any digest failing.
 pub const STAGE_SEMANTICS: u32 = 10;
 
+pub type NameTest = Box<dyn Fn(&str) -> bool + Send + Sync>;
+
 /// A hash of a row's key or, where a stage sorts, its rank scaled to the whole range.
 pub type Token = u32;
 
@@ -334,6 +336,11 @@ pub trait Engine: Send + Sync {
     /// The definition after that statement. It reads the chunks of all earlier ones.
     fn alter_table(&self, definition: &str, _statement: &str) -> Result<String> {
         Ok(definition.to_owned())
+    }
+
+    /// If the later definition adds a column, the unknown names for which it refuses a row that leaves that out.
+    fn new_misspellings(&self, _earlier: &str, _later: &str) -> Result<Option<NameTest>> {
+        Ok(None)
     }
 
     /// For a file that was `first` read by one definition of a table, has been `stored` by another, and comes again.

@@ -24,4 +24,5 @@ pub const STEWARD: Service = Service(160);
 pub const WRITE_OFF: Service = Service(161);
 pub const KEPT_WARNINGS: Service = Service(165);
 pub const SIFT: Service = Service(175);
+pub const UNREAD_COLUMNS: Service = Service(188);
 // 162 is that of restored notes, and 163, 164 and 170 are the vault's.

@@ -1,5 +1,7 @@
 //! Creating, altering, dropping and listing tables.
 
+mod running_senders;
+
 use futures::future::try_join_all;
 use xorcast_catalog::{Command, DEFAULT_RETENTION_S, Rule, Table, Totals, Traits, input, schedule_behind};
 use xorcast_model::SpoolSources;
@@ -44,6 +46,7 @@ impl Node {
         let info = self.readable_by_all(to).await?;
         let (traits, to, by) = (traits_of(&info), info.definition, self.stamp(who));
         self.check_schedules_under(&table.name, &to, traits.has_key && !table.has_key).await?;
+        self.check_running_senders(&table.name, table.definition.clone(), to.clone()).await?;
         let (name, id, from) = (table.name.clone(), table.created_at, table.definition);
         self.change_table(table.name.clone(), input::Command::AlterTable { name, id, from, to, traits, statement, by })
             .await?;

@@ -33,8 +33,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use xorcast_codec::SORT_BYTES_MAX;
 use xorcast_model::engine::{
-    Engine, EngineError, Feeder, FileNotes, NamedValues, Outline, OutputFormat, Plan, Query, Result, ResultFile, Sink,
-    TableInfo, Timed, TimedSink, Unproved,
+    Engine, EngineError, Feeder, FileNotes, NameTest, NamedValues, Outline, OutputFormat, Plan, Query, Result,
+    ResultFile, Sink, TableInfo, Timed, TimedSink, Unproved,
 };
 use xorcast_model::writes::{Cells, Refusals, Write, Written};
 use xorcast_model::{CheckedPath, Window};
@@ -83,6 +83,12 @@ impl Engine for SqlEngine {
         let new = Alteration::parse(statement)?.apply(&old)?;
         xorcast_codec::check_widening(&new.schema(), old.schema().fields().len())?;
         Ok(new.definition().to_owned())
+    }
+
+    fn new_misspellings(&self, earlier: &str, later: &str) -> Result<Option<NameTest>> {
+        let (old, new) = (Table::parse(earlier)?, Table::parse(later)?);
+        let has_any = new.schema().fields().len() > old.schema().fields().len() && new.minds_unknown_names();
+        Ok(has_any.then(|| Box::new(move |name: &str| new.takes_for_a_misspelling(name)) as NameTest))
     }
 
     fn plan_rereading(
@@ -209,9 +215,8 @@ impl Engine for SqlEngine {
     }
 
     fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>> {
-        let mut plan = error::without_panic(EngineError::Invalid, || plan::SqlPlan::new(query, self.lookups.clone()))?;
-        plan.sort_bytes_max = self.sort_bytes_max;
-        Ok(Arc::new(plan))
+        let plan = || plan::SqlPlan::new(query, self.lookups.clone(), self.sort_bytes_max);
+        Ok(Arc::new(error::without_panic(EngineError::Invalid, plan)?))
     }
 
     fn lacking_column(&self, definition: &str, format: OutputFormat, output: Bytes) -> Result<Option<String>> {

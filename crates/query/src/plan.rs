@@ -34,7 +34,7 @@ pub struct SqlPlan {
     pub output: SchemaRef,
     lookups: Arc<Lookups>,
     /// For the results that it reads.
-    pub sort_bytes_max: usize,
+    sort_bytes_max: usize,
     /// Of the SQL and the tables' definitions. A query that reads the time has none.
     fingerprint: Option<Digest>,
     definitions: BTreeMap<String, String>,
@@ -45,7 +45,7 @@ pub struct SqlPlan {
 }
 
 impl SqlPlan {
-    pub fn new(query: &Query, lookups: Arc<Lookups>) -> Result<Self> {
+    pub fn new(query: &Query, lookups: Arc<Lookups>, sort_bytes_max: usize) -> Result<Self> {
         let tables: Vec<Table> = query.tables.iter().map(|table| Table::parse(&table.definition)).try_collect()?;
         let sizes = tables.iter().zip(&query.tables).map(|(table, pinned)| (table.name().to_owned(), pinned.bytes));
         let compiled = sql::compile(query, &tables).map_err(invalid)?;
@@ -58,7 +58,7 @@ impl SqlPlan {
             table_bytes: sizes.collect(),
             output: Arc::new(Schema::new(fields)),
             lookups,
-            sort_bytes_max: xorcast_codec::SORT_BYTES_MAX,
+            sort_bytes_max,
             fingerprint: reuse::of_query(query, &tables),
             definitions: query.tables.iter().map(|table| (table.name.clone(), table.definition.clone())).collect(),
             tables: tables.into(),
@@ -180,7 +180,8 @@ impl Plan for SqlPlan {
         if !lender.query.tables.iter().all(agrees) {
             return None;
         }
-        let lent = cut::lent_by(Self::new(&lender.query, self.lookups.clone()).ok()?.spec(&lender.info).ok()?)?;
+        let lenders = Self::new(&lender.query, self.lookups.clone(), self.sort_bytes_max).ok()?;
+        let lent = cut::lent_by(lenders.spec(&lender.info).ok()?)?;
         let plan = Self { lent: Some(lent.clone()), ..self.clone() };
         let (own, borrowed) = (self.cut(Sizes::ALL_LARGE).ok()?.stages, plan.cut(Sizes::ALL_LARGE).ok()?.stages);
         // A further stage would store and shuffle again what was borrowed.

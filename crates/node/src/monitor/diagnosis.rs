@@ -89,13 +89,17 @@ impl Node {
             disk_bytes: disk.f_blocks * disk.f_frsize,
             disk_free_bytes: (disk.f_bavail * disk.f_frsize).min(self.scratch.disk_reserve().free_bytes()),
             spool_errors: self.streams().errors().into_iter().chain(self.spool_status.errors()).collect(),
-            unread_columns: self
-                .streams()
-                .unread_columns()
-                .into_iter()
-                .chain(self.spool_status.unread_columns())
-                .collect(),
+            unread_columns: self.unread_columns(),
             doubtful_titles: self.spool_status.doubtful_titles(),
         })
+    }
+
+    /// By table or folder, the names that this box's streams and spools have given, and that are no columns.
+    pub(super) fn unread_columns(&self) -> BTreeMap<String, std::collections::BTreeSet<String>> {
+        let mut all = self.streams().unread_columns();
+        for (folder, names) in self.spool_status.unread_columns() {
+            all.entry(folder).or_default().extend(names);
+        }
+        all
     }
 }

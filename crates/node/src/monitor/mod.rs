@@ -18,13 +18,19 @@ use xorcast_net::{Class, Service};
 pub use self::diagnosis::Diagnosis;
 pub use self::redundancy::Redundancy;
 pub use self::slots::{Slot, SlotState};
-use crate::services::{REDUNDANCY, SLOTS};
+use crate::services::{REDUNDANCY, SLOTS, UNREAD_COLUMNS};
 use crate::{Error, Node, Result};
 
 /// Within the time that clients give a box. The survey goes on, and so the next one has less to ask.
 const SURVEY_WAIT_MAX: Duration = Duration::from_secs(15);
 
 pub(crate) fn serve(node: &Node) {
+    let own = node.clone();
+    node.link.serve(UNREAD_COLUMNS, move |_, request| {
+        let table = wire::decode::<String>(&request).unwrap_or_default();
+        let unread = own.unread_columns().into_iter().filter(|(it, _)| it.to_lowercase() == table);
+        std::future::ready(wire::encode(&Vec::from_iter(unread.flat_map(|(_, names)| names))))
+    });
     let own = node.clone();
     node.link.serve(SLOTS, move |_, _| {
         let (lead, now_unix_ms) = (own.leadership(), (own.clock)());

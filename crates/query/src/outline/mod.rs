@@ -19,7 +19,9 @@ use crate::results::Uses;
 
 pub fn of(query: &Query, all_tables: &[String]) -> Result<Outline> {
     let tables: Vec<Table> = query.tables.iter().map(|table| Table::parse(&table.definition)).try_collect()?;
-    let plan = |sql: &str| SqlPlan::new(&Query { sql: sql.to_owned(), ..query.clone() }, Default::default());
+    let plan = |sql: &str| {
+        SqlPlan::new(&Query { sql: sql.to_owned(), ..query.clone() }, Default::default(), xorcast_codec::SORT_BYTES_MAX)
+    };
     // The planner says what is wrong with text that has no tokens.
     let mut tokens = Tokenizer::new(&GenericDialect, query.sql.trim_start_matches('\u{feff}'))
         .with_unescape(false)

@@ -11,7 +11,6 @@ pub mod load;
 pub mod reference;
 mod report;
 pub mod run;
-mod running_senders;
 pub mod schedule;
 pub mod serve;
 pub mod sql;

@@ -193,9 +193,7 @@ pub async fn execute(command: Command) -> Result<()> {
             print_lines(xorcast_table::infer(&table, &files).map_err(bad_input)?)
         }
         Command::Alter { cluster, sql } => {
-            let (client, nodes) = (cluster.client()?, crate::cluster::State::load(&cluster.dir)?.nodes);
-            super::running_senders::check_none_is_refused(&client, &nodes, &sql).await?;
-            let table: Table = client.post("/v1/table/alter", &AlterTable { statement: sql }).await?;
+            let table: Table = cluster.client()?.post("/v1/table/alter", &AlterTable { statement: sql }).await?;
             print_lines(table.definition)
         }
         Command::Drop(TableArg { cluster, table }) => {
