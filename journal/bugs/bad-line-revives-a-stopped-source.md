@@ -8,6 +8,8 @@
 
 **Fix.** The box asks the log whether the source is stopped (`stream/src/request.rs`).
 
+That still let a batch through which had a good line for another table, as a second tester found. It is now asked for each table.
+
 **Test.** `test_a_write_that_is_refused_whole_revives_no_stopped_source` in `tests/streams/ways_in_check.py`.
 
 **Cost.** A read of the log for each write that has no good line. A box that is without the log still goes by the sources that it has heard.

@@ -140,7 +140,7 @@ impl Streams {
         self.take(parts, taken, request, sender).await
     }
 
-    /// A request that is refused whole makes no source. Its lines count against one that exists, since their sender drops them.
+    /// Lines that are all refused make no source of their table. They count against one that exists, since their sender drops them.
     pub(crate) async fn take(
         &self,
         parts: Vec<(Arc<Known>, WriteFormat)>,
@@ -167,7 +167,6 @@ impl Streams {
             }
             read.push((known, written));
         }
-        let is_taken = sender != Sender::OfLines || read.iter().any(|(_, it)| !it.sightings.is_empty());
         let deadline = shared.ingester.catalog.deadline();
         for (known, mut written) in read {
             taken.rows += written.sightings.len() as u64;
@@ -178,6 +177,7 @@ impl Streams {
             if taken.awaits_clock {
                 (written.bad, written.strays, written.refused_by_window) = Default::default();
             }
+            let is_taken = sender != Sender::OfLines || !written.sightings.is_empty();
             if (!written.sightings.is_empty() || written.refused_rows() > 0)
                 && (is_taken || self.is_source(&known.table.name, &request.source).await)
             {
