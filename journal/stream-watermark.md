@@ -57,3 +57,5 @@ A sender that takes boxes in turn with long writes makes a busy meter leap in ea
 A first mend kept those rows until the meter had gone on alone without a leap. Its test went on live for long enough, and a real sender need not. Now a meter that was right until it leapt has its earlier rows counted
 once its later runs add up to as long as it would need without leaps. Doing so for any meter was set aside: a fast clock's backlog in several writes looks the same.
 The last three minutes through each box still wait for the sender's next writes there.
+
+Meters that each send their own backlog pass for slow clocks. Giving such a meter its earlier rows back once it is in step was weighed, and not built: a slow clock is in step too when it is set right, or is the first to return from an outage, and its rows would then fill a true gap.

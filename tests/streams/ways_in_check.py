@@ -77,7 +77,16 @@ class Broker:
             if head >> 4 == kind:
                 return body
 
+    def exit_code(self) -> int:
+        assert self.collector
+        return self.collector.wait(60)
+
     def accept(self, has_session: bool) -> bytes:
+        greeting = self.greet(has_session)
+        self.receive(8)
+        return greeting
+
+    def greet(self, has_session: bool) -> bytes:
         # The collector first knocks with an empty connection.
         while True:
             self.peer = self.test.enterContext(self.server.accept()[0])
@@ -87,7 +96,6 @@ class Broker:
         self.reader = self.test.enterContext(self.peer.makefile("rb"))
         greeting = self.receive(1)
         self.peer.sendall(bytes([0x20, 2, has_session, 0]))
-        self.receive(8)
         return greeting
 
     def send(
@@ -363,6 +371,26 @@ class Collector(unittest.TestCase):
         broker.accept(has_session=True)
         broker.publish("")
 
+    def test_a_session_that_another_collector_made_is_left_to_it(self) -> None:
+        first, second = (Broker(self, "shared", 5, it) for it in ["@one", "@two"])
+        self.addCleanup(shutil.rmtree, first.folder.parent)
+        first.query = second.query = "?client_id=same"
+        for has_session in [False, True]:
+            first.start_collector()
+            self.assertIn(b"\0\4same", first.accept(has_session))
+            first.publish(reading("a"))
+        second.start_collector()
+        second.greet(has_session=True)
+        self.assertEqual(second.reader.read(1), b"")
+        self.assertEqual(second.exit_code(), 2)
+        # It does not throw the other off the broker again.
+        second.start_collector()
+        self.assertEqual(second.exit_code(), 2)
+        (second.folder / ".taken-id").rename(second.folder / ".claimed-id")
+        second.start_collector()
+        second.accept(has_session=True)
+        second.publish(reading("b"))
+
     def test_a_users_name_may_have_an_at_sign(self) -> None:
         broker = Broker(self, "named")
         broker.start_collector(user="meters%40utility@")
@@ -604,6 +632,10 @@ class Lines(unittest.TestCase):
         xorcast("table stop-feeding --table ended --source @lines")
         self.assertEqual(self.write('ended,meter=a kw="high"'), 400)
         self.assertNotIn("refused", xorcast("table feeds --table ended"))
+        create("going")
+        beside = f'going,meter=a kw=1 {START}\nended,meter=a kw="high"'
+        self.assertEqual(self.write(beside), 422)
+        self.assertNotIn("refused", xorcast("table feeds --table ended"))
 
     def write_window(self, table: str, bad_lines: int, box: int = 0) -> None:
         """With 120 good rows, and the bad ones beside the first rows of the next."""
@@ -665,9 +697,36 @@ class Lines(unittest.TestCase):
         self.assertIn(
             'give "rssi",', senders_check.run("table alter --sql", add).stderr
         )
+        answer = HTTP.post(
+            f"{node(0)['api']}/v1/table/alter",
+            json={"statement": add},
+            headers={"Authorization": f"Bearer {token('admin')}"},
+            timeout=60,
+        )
+        self.assertEqual(answer.status_code, 400)
         xorcast("table alter --sql", "ALTER TABLE grown SET (ignored_columns = 'rssi')")
         xorcast("table alter --sql", add)
         self.assertEqual(self.write(line.removesuffix(",pf=1i"), box=4), 204)
+
+    def test_known_issue_a_new_column_refuses_a_sender_that_no_box_remembers(
+        self,
+    ) -> None:
+        columns = "meter VARCHAR, ts TIMESTAMP, rev INT, kw INT"
+        (ROOT / "unheard.sql").write_text(
+            f"CREATE TABLE unheard ({columns}, PRIMARY KEY (meter, ts)) WITH (version_column = 'rev')"
+        )
+        xorcast("table create --schema unheard.sql")
+        xorcast("table alter --sql", "ALTER TABLE unheard ADD COLUMN pf INT")
+        self.assertEqual(self.write("unheard,meter=a rev=1i,kw=1i,rssi=-70i"), 400)
+
+    def test_known_issue_a_refused_row_that_comes_again_in_another_batch_counts_twice(
+        self,
+    ) -> None:
+        create("repeated")
+        for meter in "ab":
+            lines = f'repeated,meter={meter} kw=1 {START}\nrepeated,meter=c kw="x"'
+            self.assertEqual(self.write(lines), 422)
+        self.assertEqual(set_aside_rows("repeated", "--provisional"), 2)
 
     def test_a_file_that_may_misspell_a_reading_is_refused_until_that_is_denied(
         self,

@@ -321,3 +321,22 @@ fn a_files_sort_keeps_to_a_quarter_of_a_small_boxs_memory() {
     let peaks = [128, 512].map(peak_mib);
     assert!(peaks[0] <= 40 && peaks[1] > 40, "{peaks:?}");
 }
+
+/// Once its table has been altered, only its chunks show the log that a file which comes again has been read alike.
+#[test]
+fn known_issue_a_large_files_chunks_depend_on_the_boxs_memory() {
+    let rows = (0..200_000_u64).map(|row| format!("M{},{}\n", row % 50_000, row * row % 100_003));
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, format!("meter,kw\n{}", String::from_iter(rows))).unwrap();
+    let [small, large] = [2 << 20, 512 << 20].map(|memory_bytes| {
+        let (engine, mut chunks) = (xorcast_query::engine_within(memory_bytes), Vec::new());
+        let mut keep = |chunk| {
+            chunks.push(chunk);
+            Ok(())
+        };
+        let rows = engine.read_file("CREATE TABLE t (meter VARCHAR, kw BIGINT)", &file.path().into(), "a", &mut keep);
+        assert_eq!(rows.unwrap(), 200_000);
+        chunks
+    });
+    assert!(small != large);
+}

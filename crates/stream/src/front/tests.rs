@@ -434,3 +434,37 @@ fn leaping_on_alone_bears_out_only_a_meter_that_once_was_right() {
         assert_eq!(spans.containing((250 + lead_s) * 1000).is_some(), is_covered);
     }
 }
+
+/// The spans of these writes, which each go to the box that is given with them, long after they were made.
+fn spans_of_backlog(writes: impl Iterator<Item = (usize, Vec<Row>)>) -> Spans {
+    let (mut fronts, mut spans, mut passed, mut meters) = (BTreeMap::new(), Spans::default(), None, 0);
+    for (node, rows) in writes {
+        let front = fronts.entry(node).or_insert_with(|| after(meters, passed));
+        spans.join(&write(front, &rows, 9_000), PATIENCE.silence_ms());
+        passed = passed.max(front.unix_ms);
+        meters = front.census().map_or(meters, |it| it.after(Some(meters)));
+    }
+    spans
+}
+
+#[test]
+fn known_issue_meters_that_each_send_their_own_backlog_leave_a_false_gap() {
+    let all = rows(&[Meters { is_staggered: true, ..meters(0..20, 900) }]);
+    let of = |times: Range<i64>| all.iter().copied().filter(move |it| times.contains(&it.0));
+    let count_with = |missed: Vec<Vec<Row>>| {
+        let [before, since] = [-300..720, 1_720..3_900].map(|times| of(times).map(|it| vec![it]));
+        spans_of_backlog(before.chain(missed).chain(since).map(|it| (0, it))).iter().count()
+    };
+    assert_eq!(count_with(vec![of(720..1_720).collect()]), 1);
+    assert!(count_with((0..20).map(|key| of(720..1_720).filter(|it| it.1 == key).collect()).collect()) > 1);
+}
+
+#[test]
+fn known_issue_one_write_of_a_backlog_through_another_box_leaves_a_false_gap() {
+    let all = rows(&[meters(0..2, 10), meters(2..52, 900)]);
+    let count_with = |other: usize| {
+        let writes = all.chunk_by(|a, b| (a.0 - 54).div_euclid(300) == (b.0 - 54).div_euclid(300));
+        spans_of_backlog(writes.map(|it| (if it[0].0 == 660 { other } else { 0 }, it.to_vec()))).iter().count()
+    };
+    assert_eq!([0, 1].map(count_with), [1, 2]);
+}
