@@ -9,8 +9,8 @@
 //! A request is overtaken only by those that it could undo, so that many clients can ask for things of one [`Kind`] at once.
 
 use minicbor::{Decode, Encode};
-use xorcast_input::{self as input, Intake, Position, Rule, Rules, Source, Whom};
-use xorcast_model::Digest;
+use xorcast_input::{self as input, Intake, Position, Rule, Rules, Source, Stamp, Whom};
+use xorcast_model::{Digest, SegmentId};
 
 use crate::command::Verdict;
 use crate::stored::{List, Map};
@@ -39,6 +39,9 @@ pub(crate) enum Subject {
     /// Any that gave up a table's box or one of its sources, or a source with `@`.
     #[n(6)]
     Feeder(#[n(0)] String, #[n(1)] Whom),
+    /// Any that began to write off a table's files on this segment.
+    #[n(7)]
+    WriteOff(#[n(0)] String, #[n(1)] SegmentId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -116,12 +119,25 @@ impl Command {
         Some(Self::AsOf { seen, change: Box::new(self.change().clone()), asked_at: is_ordered.then_some(position) })
     }
 
-    fn feeder(&self) -> Option<Subject> {
+    /// A write-off picks its files as it runs, so a stale copy would pick others. Each takes its turn by this, first of all.
+    pub fn begin_write_off(table: String, segment: SegmentId) -> Self {
+        let intake = Intake::WriteOff { segment, windows: [].into(), lost: [].into(), by: Stamp::default() };
+        input::Command::Intake { table, intake }.into()
+    }
+
+    /// What it gives up, if that is wider than a window.
+    fn target(&self) -> Option<Subject> {
         let Self::Input(input::Command::Intake { table, intake }) = self else { return None };
-        let (Intake::StopFeeding { whom, .. } | Intake::DeclareLost { whom, .. }) = intake else { return None };
-        let whom =
-            if let Whom::Source(Source { node: Some(node), .. }) = *whom { Whom::Box(node) } else { whom.clone() };
-        Some(Subject::Feeder(table.clone(), whom))
+        match intake {
+            Intake::StopFeeding { whom, .. } | Intake::DeclareLost { whom, .. } => Some(match *whom {
+                Whom::Source(Source { node: Some(node), .. }) => Subject::Feeder(table.clone(), Whom::Box(node)),
+                _ => Subject::Feeder(table.clone(), whom.clone()),
+            }),
+            Intake::WriteOff { segment, windows, .. } if windows.is_empty() => {
+                Some(Subject::WriteOff(table.clone(), *segment))
+            }
+            _ => None,
+        }
     }
 
     fn topic(&self) -> Option<(Topic, &String)> {
@@ -131,7 +147,9 @@ impl Command {
                 (Topic::Table, name)
             }
             Self::Input(SetRetention { table, .. } | LoadLookup { table, .. }) => (Topic::Table, table),
-            Self::Input(deed @ input::Command::Intake { table, .. }) if deed.describe().is_some() => {
+            Self::Input(deed @ input::Command::Intake { table, .. })
+                if deed.describe().is_some() || self.target().is_some() =>
+            {
                 (Topic::Table, table)
             }
             Self::Backdate(backdating) => (Topic::Table, &backdating.table),
@@ -179,6 +197,11 @@ impl Revisions {
 }
 
 impl State {
+    /// See [`Command::begin_write_off`].
+    pub fn write_off_began_at(&self, table: &str, segment: SegmentId) -> Position {
+        self.revisions.of(&Subject::WriteOff(table.into(), segment))
+    }
+
     pub(crate) fn in_its_turn(
         &mut self,
         asked_at: Option<Position>,
@@ -198,7 +221,7 @@ impl State {
             Command::Input(deed @ input::Command::Intake { .. }) => deed.subject().map(Subject::Input),
             _ => None,
         };
-        let subjects = copies.into_iter().chain(change.feeder()).chain([requests(kind)]);
+        let subjects = copies.into_iter().chain(change.target()).chain([requests(kind)]);
         let applied = execute(self, change)?;
         subjects.filter(|_| Kind::OVERTAKING.contains(&kind)).for_each(|it| self.revisions.raise(it, self.position));
         Ok(applied)
@@ -209,12 +232,12 @@ impl State {
         let Command::Input(input::Command::Intake { table, intake }) = change else { return true };
         let has_not_grown = |window| self.input.grew_at(table, window) <= asked_at;
         match *intake {
-            Intake::WriteOff { ref windows, .. } => windows.iter().copied().all(has_not_grown),
+            Intake::WriteOff { ref windows, .. } if !windows.is_empty() => windows.iter().copied().all(has_not_grown),
             Intake::Withdraw { window, .. }
             | Intake::Dismiss { window, .. }
             | Intake::DismissFiles { window, .. }
             | Intake::DeclareLost { window: Some(window), .. } => has_not_grown(window),
-            _ => change.feeder().is_none_or(|it| self.revisions.of(&it) <= asked_at),
+            _ => change.target().is_none_or(|it| self.revisions.of(&it) <= asked_at),
         }
     }
 

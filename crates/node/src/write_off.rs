@@ -43,6 +43,15 @@ impl Operator<'_> {
         let step = step.asked_at(self.asked_at, lead.state(|state| state.rules())).unwrap_or(step);
         Ok(lead.propose(step).await.map(drop)?)
     }
+
+    /// No copy of the request passes this again, whatever it finds lost by then.
+    async fn begin(self, lead: &Leadership, table: &str, segment: SegmentId) -> Result<Self> {
+        if !lead.state(|state| state.rules().has(Rule::OrderedRequests)) {
+            return Ok(self);
+        }
+        self.propose(lead, Command::begin_write_off(table.into(), segment)).await?;
+        Ok(Self { asked_at: lead.state(|state| state.write_off_began_at(table, segment)), ..self })
+    }
 }
 
 /// A client asks through several boxes at once. Each must get the counts of what was done, and not those of a repeat.
@@ -99,6 +108,7 @@ impl Node {
         let (only, mut answer) = (only?, api::WrittenOff::default());
         let mut before = only.map(|it| input::window_after(it, 1)).or(before?);
         let request = api::WriteOff { table: table.name, ..request };
+        let who = who.begin(&lead, &request.table, SegmentId(request.segment)).await?;
         let (grid, heard_by) = (self.link.grid(), Instant::now() + NEWS_WAIT);
         while Instant::now() < heard_by && !grid.nodes().all(|node| self.link.is_up(node)) {
             tokio::time::sleep(NEWS_WAIT / 40).await;

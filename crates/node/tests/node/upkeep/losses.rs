@@ -78,6 +78,22 @@ async fn a_write_off_whose_client_has_gone_does_nothing_after_a_later_request() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_copy_of_an_answered_write_off_takes_no_file_that_is_out_of_reach_when_it_wakes() {
+    let cluster = Cluster::of(3, 5, S).await;
+    let object = cluster.nodes[14].vault.put(super::chunks(), Purpose::Input { window: WINDOW }).await.unwrap();
+    cluster.list("a", &object).await.unwrap();
+    let node = &cluster.nodes[0];
+    let position = node.catalog.position(Instant::now() + MINUTE).await.unwrap();
+    let ask = || Asker::new(Some(position)).serve(node.write_off("test", write_off(0, true)));
+    assert_eq!(ask().await.unwrap().files, 0);
+    (10..15).for_each(|node| cluster.kill(node));
+    sleep(Duration::from_secs(8)).await;
+    let refusal = ask().await.unwrap_err();
+    assert!(refusal.to_string().contains("came in between"), "{refusal}");
+    assert_eq!(node.write_off("test", write_off(0, true)).await.unwrap().files, 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_withdrawn_file_is_not_called_lost() {
     let cluster = Cluster::start().await;
     let mut object = cluster.put(Purpose::Input { window: WINDOW }).await;
