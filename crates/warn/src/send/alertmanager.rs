@@ -61,7 +61,12 @@ where
     let alerts = format!("{base}/api/v2/alerts");
     // By topic and `since`, each with the time of its last change.
     let mut firing = BTreeMap::new();
+    let read_life = async || {
+        let status = ask(client.get(format!("{base}/api/v2/status"))).await?;
+        serde_json::from_slice::<Status>(&status).map(|it| it.uptime).context("it is not Alertmanager")
+    };
     let read_all = async {
+        let life = read_life().await?;
         for filters in filters_of(scope, &receiver.labels) {
             let query = Vec::from_iter(filters.into_iter().map(|it| ("filter", it)));
             let (listed, labels) = (ask(client.get(&alerts).query(&query)).await?, receiver.labels.clone());
@@ -73,11 +78,11 @@ where
             let own = own.await?.context("it is not Alertmanager")?;
             firing.extend(own.into_iter().map(|(time, it)| ((it.topic.clone(), it.since.clone()), (it, time))));
         }
-        // Afterwards, so that a list which a restart has emptied is known for that.
-        let status = ask(client.get(format!("{base}/api/v2/status"))).await?;
-        serde_json::from_slice::<Status>(&status).context("it is not Alertmanager")
+        // What a restart has emptied would otherwise pass for ended, in this visit or the next.
+        ensure!(read_life().await? == life, "it has restarted while it was read");
+        Ok(life)
     };
-    let life = Some(within(READ_TIME_MAX, read_all).await?.uptime);
+    let life = Some(within(READ_TIME_MAX, read_all).await?);
     let notices = firing.values().map(|it| it.0.clone()).collect();
     let alert = |it: &Notice| {
         let updated_at = firing.get(&(it.topic.clone(), it.since.clone())).and_then(|it| it.1.as_deref());
@@ -191,4 +196,32 @@ fn no_figure_takes_the_place_of_another() {
     assert!(annotations.keys().all(|it| label_name(it) == *it && it != UNKNOWN));
     let named = ["kw", "peak_kw", "a___b", "U__a_20__2d__20_b"].map(|it| &annotations[it][..]);
     assert_eq!(named, ["kw", "peak kw", "a___b", "a - b"]);
+}
+
+#[tokio::test]
+async fn a_list_from_before_a_restart_is_not_taken_for_the_new_lifes() {
+    use std::io::{BufRead, BufReader, Write};
+
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    // It restarts once, just after it has given its first list.
+    std::thread::spawn(move || {
+        let mut life = "old";
+        for mut stream in listener.incoming().flatten() {
+            let head = BufReader::new(&stream).lines().map_while(Result::ok).take_while(|it| !it.is_empty());
+            let is_list = String::from_iter(head).contains("/alerts");
+            let body = if is_list { json!([]) } else { json!({"uptime": life}) };
+            life = if is_list { "new" } else { life };
+            write!(stream, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{body}").unwrap();
+        }
+    });
+    let (receiver, mut lives) = (Receiver { url, authority: None, labels: [].into(), set_unix_ms: None }, Vec::new());
+    for _ in 0..2 {
+        let advise = |held: Held| {
+            lives.extend(held.life);
+            async { Ok(Vec::new()) }
+        };
+        _ = visit(&receiver, &receiver.url.parse().unwrap(), &Scope::All, advise).await;
+    }
+    assert_eq!(lives, ["new"]);
 }
