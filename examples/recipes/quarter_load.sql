@@ -23,30 +23,40 @@ heard AS (
 -- A meter may drop half of its readings, but not one end of the window, as it does behind a late collector.
 judged AS (
   SELECT *, readings > 0 AND listed_on <> feeder_id AS is_guest,
-         on_any_feeder > 0 AND (on_any_feeder >= readings_due OR 2 * on_any_feeder >= readings_due
-                                   AND (1 - span) * readings_due <= greatest(2.5, 0.1 * readings_due)) AS is_whole,
+         on_any_feeder > 0 AND 2 * on_any_feeder >= readings_due AND (1 - span) * readings_due <= greatest(2.5, 0.1 * readings_due) AS is_whole,
          -- Readings that lack at an end, or beyond a tenth, may be late. The meter may have drawn its peak meanwhile.
-         greatest(0, least(lacks, greatest(1 - span - 1 / nullif(readings_due, 0), lacks - 0.1))) AS late_share
-  FROM heard),
+         -- Half of a reading's time may be jitter.
+         greatest(0, lacks - 0.1, CASE WHEN ends * readings_due < 0.5 THEN least(lacks, ends) ELSE ends END) AS late_share
+  FROM (SELECT *, 1 - span - 1 / nullif(readings_due, 0) AS ends FROM heard)),
+shared AS (
+  SELECT *, max(late_share) OVER own > 0 AS is_late,
+         max(CASE WHEN is_whole THEN late_share ELSE 1 END) FILTER (WHERE peak_kw IS NOT NULL) OVER own AS unheard_share,
+         max(greatest(0, lacks - late_share)) FILTER (WHERE is_whole) OVER own AS dropped_share
+  FROM judged WINDOW own AS (PARTITION BY meter_id)),
 feeders AS (
   SELECT feeder_id, sum(kw) AS kw, sum(readings) AS readings,
          count(*) FILTER (WHERE is_whole) AS meters,
          count(peak_kw) AS due,
          coalesce(sum(peak_kw) FILTER (WHERE NOT is_whole), 0) AS silent_kw,
          coalesce(sum(peak_kw * late_share) FILTER (WHERE is_whole), 0) AS late_kw,
-         coalesce(sum(peak_kw * (greatest(0, lacks) - late_share)) FILTER (WHERE is_whole), 0) AS dropped_kw,
+         -- A switched meter may have been on either feeder while it was not heard.
+         coalesce(sum(CASE WHEN is_guest THEN listed_kw ELSE peak_kw END * dropped_share), 0) AS dropped_kw,
+         -- A mean stands for time that was not heard, too. A battery's export there must not hide the others' load.
+         greatest(abs(sum(kw)), abs(sum(kw * (1 - coalesce(unheard_share, 0)))), 0) AS without_late_kw,
+         abs(sum(kw * (1 - coalesce(unheard_share, 0) - coalesce(dropped_share, 0)))) AS heard_kw,
          string_agg(DISTINCT listed_on, chr(9) ORDER BY listed_on) FILTER (WHERE is_guest) AS switched_from,
          -- A `?` says that some of the switched meters were heard only in part.
          md5(string_agg(meter_id, chr(9) ORDER BY meter_id) FILTER (WHERE is_guest))
            || CASE WHEN bool_or(is_guest AND is_late) THEN '?' ELSE '' END AS guests,
          sum(listed_kw) FILTER (WHERE is_guest) AS guests_kw,
          avg(kw) * count(*) FILTER (WHERE peak_kw IS NOT NULL AND on_any_feeder = 0) AS unheard_kw
-  FROM (SELECT *, max(late_share) OVER (PARTITION BY meter_id) > 0 AS is_late FROM judged) GROUP BY 1)
+  FROM shared GROUP BY 1)
 -- Any other is silent. In full_kw, each that has none draws the others' mean, within silent_kw.
 -- A count of 0 would say that the feeder has no readings. So where only silent or unlisted meters gave any, they count as one more.
 SELECT feeder_id, round(kw, 3) AS kw, readings, greatest(meters, least(readings, 1)) AS meters,
        CASE WHEN meters = 0 AND readings > 0 AND due > 0 THEN due + 1 ELSE due END AS due,
-       round(kw + greatest(-silent_kw, least(silent_kw, unheard_kw)), 3) AS full_kw, round(silent_kw + late_kw, 3) AS silent_kw,
-       round(dropped_kw, 3) AS dropped_kw, switched_from, guests, guests_kw
+       round(kw + greatest(-silent_kw, least(silent_kw, unheard_kw)), 3) AS full_kw,
+       round(silent_kw + late_kw + without_late_kw - coalesce(abs(kw), 0), 3) AS silent_kw,
+       round(dropped_kw + greatest(0, heard_kw - without_late_kw), 3) AS dropped_kw, switched_from, guests, guests_kw
 FROM feeders
 ORDER BY 1

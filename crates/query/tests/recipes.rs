@@ -339,7 +339,7 @@ fn a_correction_that_names_another_feeder_counts_only_there_and_leaves_no_meter_
 #[test]
 fn silent_meters_are_counted_by_the_list_whatever_the_others_send() {
     let meters = "fast,F1,3,1\nslow,F1,1,50\nlarge,F2,1,90\nsmall,F2,1,2\nlate,F3,3,7\ndark,F4,1,5\n";
-    let fast = ["10:15:00,fast,F1,0,1", "10:15:01,fast,F1,0,1", "10:15:02,fast,F1,0,1"];
+    let fast = ["10:15:00,fast,F1,0,1", "10:20:00,fast,F1,0,1", "10:25:00,fast,F1,0,1"];
     let others = ["10:15:00,large,F2,0,80", "10:15:00,late,F3,0,6", "10:15:00,dark,F4,0,", "10:15:00,new,F5,0,3"];
     let expected = [
         "F1,1.0,3,1,2,2.0,50.0,0.0,,,",
@@ -635,6 +635,50 @@ fn a_short_hole_in_the_middle_of_a_quarter_may_be_late_unless_the_feeder_usually
     let minutes = Vec::from_iter((15..30).map(|minute| format!("10:{minute}:00,M,F1,0,90")));
     let without = |minute| Vec::from_iter(minutes.iter().map(String::as_str).filter(|it| !it.contains(minute)));
     assert_eq!(chain("M,F1,15,300\n", &without(":20:"), &[&without(":22:")]), "False");
+}
+
+#[test]
+fn a_switched_meters_short_hole_is_allowed_for_on_its_new_feeder() {
+    let rows = |feeder, hole| {
+        let minutes = (15..30).filter(move |&it| it != hole).map(|it| format!("10:{it}:00,switched,{feeder},0,50"));
+        Vec::from_iter(minutes.chain(["10:15:00,own,F1,0,40".into()]))
+    };
+    let all = [rows("F2", 0), rows("F1", 0), rows("F1", 22)];
+    let [at_home, away, with_hole] = all.each_ref().map(|it| Vec::from_iter(it.iter().map(String::as_str)));
+    let meters = "own,F1,1,60\nswitched,F2,15,300\n";
+    assert_eq!([&away, &with_hole].map(|last| chain(meters, &at_home, &[last])), ["False", ""]);
+}
+
+/// `is_over` of a feeder on which one meter reads `own_kw`. The other owes six readings, and gives these minutes and values.
+fn with_six_due(own_kw: i32, last: &[(f64, i32)]) -> String {
+    let rows = |readings: &[(f64, i32)]| {
+        let row = |&(minute, kw): &(f64, i32)| {
+            format!("10:{}:{:02},M,F1,0,{kw}", 15 + minute as u32, (minute.fract() * 60.0) as u32)
+        };
+        Vec::from_iter(readings.iter().map(row).chain([format!("10:15:00,own,F1,0,{own_kw}")]))
+    };
+    let all = [rows(&[0.0, 2.5, 5.0, 7.5, 10.0, 12.5].map(|it| (it, 0))), rows(last)];
+    let [usual, last] = all.each_ref().map(|it| Vec::from_iter(it.iter().map(String::as_str)));
+    chain("own,F1,1,99\nM,F1,6,50\n", &usual, &[&last])
+}
+
+#[test]
+fn readings_beyond_those_due_do_not_make_up_for_time_that_lacks() {
+    assert_eq!(with_six_due(60, &[0.0, 0.5, 1.0, 1.5, 2.0, 2.5].map(|it| (it, 0))), "");
+    assert_eq!(with_six_due(95, &[0.0, 1.0, 2.0, 3.0, 4.0, 5.0, 9.0].map(|it| (it, 0))), "");
+    assert_eq!(with_six_due(99, &[0.5, 2.5, 5.0, 7.5, 10.0, 12.0].map(|it| (it, 0))), "False");
+}
+
+#[test]
+fn a_battery_that_is_heard_only_while_it_exports_hides_no_load() {
+    let silent_kw = |rows: &[&str]| {
+        let load = quarter_load("own,F1,1,200\nbattery,F1,6,90\n", rows).remove(0);
+        load.split(',').nth(6).unwrap().to_owned()
+    };
+    // 70 kW are counted, and 150 + 90 may have flowed. So it is the other way round.
+    assert_eq!(silent_kw(&["10:15:00,own,F1,0,150", "10:15:00,battery,F1,0,-80"]), "170.0");
+    assert_eq!(silent_kw(&["10:15:00,own,F1,0,-79", "10:15:00,battery,F1,0,80"]), "168.0");
+    assert_eq!(silent_kw(&["10:15:00,own,F1,0,150", "10:15:00,battery,F1,0,80"]), "90.0");
 }
 
 #[test]
