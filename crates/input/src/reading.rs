@@ -6,7 +6,7 @@ use std::ops::Range;
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use xorcast_model::{NodeId, SegmentId, Window};
+use xorcast_model::{Grid, NodeId, SegmentId, Window};
 
 use crate::listing::{Part, join};
 use crate::shelf::{BlockId, hint_of_push};
@@ -134,18 +134,23 @@ impl Input {
     }
 
     /// The segments that have files in these windows from a box which may deliver more. One stream may come through any box.
-    pub fn feeding_segments(&self, table: &str, windows: Range<Window>) -> BTreeSet<SegmentId> {
+    /// A file that was written off still shows that its segment has meters.
+    pub fn feeding_segments(&self, grid: &Grid, table: &str, windows: Range<Window>) -> BTreeSet<SegmentId> {
         let (Some(data), mut found) = (self.data(table), BTreeSet::new()) else { return [].into() };
         let boxes = |is_meant: fn(&SourceFacts) -> bool| {
             BTreeSet::from_iter(data.sources.iter().filter(|it| is_meant(it.1)).filter_map(|it| data.box_of(it.0)))
         };
-        let owing = boxes(SourceFacts::is_owed);
+        let owing = boxes(|it| it.is_owed() && it.standing != Standing::Presumed);
         let stopped = boxes(|it| matches!(it.standing, Standing::Stopped { .. }) && it.standing != Standing::ABSENT);
         let has_stream = data.sources.iter().any(|(source, it)| source.node.is_none() && it.is_owed());
-        let may_deliver = |node| owing.contains(node) || (has_stream && !stopped.contains(node));
-        for (segment, part) in data.windows.range(windows).flat_map(|it| &it.1.segments) {
-            found.extend((!found.contains(segment) && part.files_by_box.keys().any(may_deliver)).then_some(*segment));
+        let may_deliver = |node| owing.contains(&node) || (has_stream && !stopped.contains(&node));
+        for (segment, part) in data.windows.range(windows.clone()).flat_map(|it| &it.1.segments) {
+            let is_new = !found.contains(segment) && part.files_by_box.keys().copied().any(may_deliver);
+            found.extend(is_new.then_some(*segment));
         }
+        let losses = data.losses.range(windows).filter(|it| !data.is_expired(*it.0)).flat_map(|it| it.1.write_offs());
+        let bereft = BTreeSet::from_iter(losses.map(|it| it.0.segment));
+        found.extend(bereft.into_iter().filter(|&it| grid.nodes_on(it).any(may_deliver)));
         found
     }
 

@@ -15,7 +15,7 @@ use crate::{Content, Input, Position, Reading, Rule, Rules};
 const CHOICES_TRIED_MAX: usize = 1_024;
 
 impl Losses {
-    fn write_offs(&self) -> impl Iterator<Item = (&Removal, u64)> {
+    pub(crate) fn write_offs(&self) -> impl Iterator<Item = (&Removal, u64)> {
         self.removals.iter().filter(|(it, _)| it.withdrawn_at.is_none()).map(|(it, &count)| (it, count))
     }
 

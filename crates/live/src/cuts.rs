@@ -1,7 +1,7 @@
 //! Which boxes and segments a result lacks in its own time. The leader's judge of warnings and an island's go by the same.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use xorcast_catalog::{Job, State, schedule_behind, window_after};
@@ -12,6 +12,9 @@ pub const WINDOWS_BEFORE: usize = 8;
 /// A cut that has lasted longer excuses no key. That is ten days of quarter hours.
 const CUT_WINDOWS_MAX: i64 = 1_000;
 
+/// By table, since a segment's weather says nothing of its readings.
+type Feeding = BTreeMap<String, BTreeSet<SegmentId>>;
+
 /// The last windows before `end` whose results lack no segment and are not void, newest first.
 pub fn last_uncut(state: &State, grid: &Grid, name: &str, end: Window) -> Vec<Window> {
     let (window_s, mut feeding) = (state.schedule(name).map_or(1, |it| i64::from(it.schedule.window_s)), None);
@@ -19,7 +22,8 @@ pub fn last_uncut(state: &State, grid: &Grid, name: &str, end: Window) -> Vec<Wi
         let Some(job) = state.result(name, window) else { return false };
         let all = jobs_of_own_time(state, job);
         let feeding = feeding.get_or_insert_with(|| {
-            BTreeSet::from_iter(all.iter().flat_map(|it| feeding_segments(state, it, window_s)))
+            let tables = all.iter().flat_map(|job| job.pin.reads.keys().map(move |table| (job, table)));
+            tables.map(|(job, table)| (table.clone(), feeding_segments(state, grid, table, &own_time(job)))).collect()
         });
         !lacks_segment(state, grid, &all, feeding)
             && state.void_results(name, &(window..window_after(window, 1))).is_empty()
@@ -31,15 +35,10 @@ pub fn last_uncut(state: &State, grid: &Grid, name: &str, end: Window) -> Vec<Wi
         .collect()
 }
 
-/// Those that have delivered readings for a job's tables, of its own time or not long before, and may deliver more.
-pub fn feeding_segments(state: &State, job: &Job, window_s: i64) -> BTreeSet<SegmentId> {
-    let own = own_time(job);
-    let span = window_after(own.start, -CUT_WINDOWS_MAX * window_s)..own.end;
-    readings_of(job).flat_map(|table| state.input().feeding_segments(table, span.clone())).collect()
-}
-
-fn readings_of(job: &Job) -> impl Iterator<Item = &String> {
-    job.pin.reads.keys().filter(|_| job.pin.forecasts.is_none())
+/// Those that have delivered rows of a table, in a result's own time or not long before, and may deliver more.
+pub fn feeding_segments(state: &State, grid: &Grid, table: &str, own: &Range<Window>) -> BTreeSet<SegmentId> {
+    let window_s = own.end.start_unix_s - own.start.start_unix_s;
+    state.input().feeding_segments(grid, table, window_after(own.start, -CUT_WINDOWS_MAX * window_s)..own.end)
 }
 
 /// A result, and all of its own time that it was made from. Each comes once.
@@ -59,21 +58,24 @@ pub fn jobs_of_own_time<'a>(state: &'a State, job: Cow<'a, Job>) -> Vec<Cow<'a, 
 
 /// Whether these jobs have all readings of no box on a segment that feeds them or owes them some. One source may stand for
 /// many segments, so files that have come since may be all that shows it.
-fn lacks_segment(state: &State, grid: &Grid, jobs: &[Cow<'_, Job>], feeding: &BTreeSet<SegmentId>) -> bool {
-    let (input, mut read, mut has_expired) = (state.input(), BTreeSet::new(), false);
+fn lacks_segment(state: &State, grid: &Grid, jobs: &[Cow<'_, Job>], feeding: &Feeding) -> bool {
+    let (input, mut read, mut has_expired) = (state.input(), Feeding::new(), false);
     let lacking = BTreeSet::from_iter(jobs.iter().flat_map(|it| lacking_boxes(state, it)));
     for job in jobs {
-        if !job.pin.gaps.left_out.is_empty() || (readings_of(job).count() > 0 && state.since_pin(job).later_rows > 0) {
+        if !job.pin.gaps.left_out.is_empty() || (!job.pin.reads.is_empty() && state.since_pin(job).later_rows > 0) {
             return true;
         }
         for table in job.pin.reads.keys() {
             let heard = input.boxes_with_files(table, own_time(job));
-            read.extend(heard.difference(&lacking).filter_map(|&it| grid.segment_of(it)));
+            read.entry(table.clone())
+                .or_default()
+                .extend(heard.difference(&lacking).filter_map(|&it| grid.segment_of(it)));
             has_expired |= input.window(table, own_time(job).start).is_expired;
         }
     }
-    let owing = lacking.into_iter().filter_map(|it| grid.segment_of(it));
-    owing.chain(feeding.iter().copied().filter(|_| !has_expired)).any(|it| !read.contains(&it))
+    let mut owing = lacking.into_iter().filter_map(|it| grid.segment_of(it));
+    let is_unfed = |(table, read): (&String, &BTreeSet<_>)| feeding.get(table).is_some_and(|it| !it.is_subset(read));
+    owing.any(|segment| read.values().all(|it| !it.contains(&segment))) || (!has_expired && read.iter().any(is_unfed))
 }
 
 /// Those whose files a job lacks of its own time and its own tables. Its gaps also name what its history lacks, and what the

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use xorcast_catalog::{COUNTED_BYTES_MAX, Leadership, RankedSchedule, results_definition, schedule_behind};
-use xorcast_model::SegmentId;
 use xorcast_model::engine::OutputFormat;
 use xorcast_warn::{Columns, Finding, Judgement, Ledger, Sight, Statements, Tally, Terms, judge};
 
 use super::briefed::{self, PageSegments};
+use super::cuts::Hearing;
 use super::ground::{Draft, Ground};
 use super::pinned;
 use super::statements::{chain, statements_of};
@@ -77,8 +77,8 @@ impl<'a> Inquiry<'a> {
             }
             (top, Some(lead)) => {
                 let (grid, terms, statements) = (self.node.link.grid(), terms.clone(), statements.clone());
-                let dark = self.node.dark_segments().into_iter().map(SegmentId).collect();
-                lead.study(move |state| pinned::draft((state, &grid, &dark), &terms, &statements, top)).await?
+                let hearing = Hearing::of(self.node, finding.version.window, terms.window_s);
+                lead.study(move |state| pinned::draft((state, &grid, &hearing), &terms, &statements, top)).await?
             }
             (_, None) => return Err(Error::invalid("an island judges only live results")),
         };

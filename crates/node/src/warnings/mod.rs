@@ -7,7 +7,7 @@
 //! | `committed`, `live` | Where each of the two gets its findings |
 //! | `statements` | The options of an alert's chain, and which of them it lacks |
 //! | `inquiry`, `ground` | Reads the results behind a finding, for the rule of `warn` |
-//! | `pinned`, `backlog`, `briefed` | What each was made from: by the log, or by a box's briefing |
+//! | `pinned`, `backlog`, `cuts`, `briefed` | What each was made from: by the log, or by a box's briefing |
 //! | `keeper`, `handover` | The board, and how every box keeps and hands in what the log lacks of it |
 //! | `visits`, `formers`, `courier` | When a receiver is visited, how one is closed out, and by which box |
 //! | `changes`, `report` | The API |
@@ -17,6 +17,7 @@ mod briefed;
 mod changes;
 mod committed;
 mod courier;
+mod cuts;
 mod formers;
 mod ground;
 mod handover;

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use xorcast_catalog::{Job, PinnedResults, State, schedule_behind, window_after};
-use xorcast_live::{WINDOWS_BEFORE, feeding_segments, lacking_boxes, last_uncut};
-use xorcast_model::{Grid, NodeId, SegmentId, Window};
+use xorcast_live::{WINDOWS_BEFORE, last_uncut};
+use xorcast_model::{Grid, NodeId, Window};
 use xorcast_warn::{Input, Link, LinkKind, Read, Record, Statement, Statements, Terms};
 
 use super::backlog::Backlog;
+use super::cuts::{Cuts, Hearing};
 use super::ground::{Draft, Ground, Grounds};
 use crate::{Error, Result};
 
@@ -17,33 +18,31 @@ struct Clerk<'a> {
     grid: &'a Grid,
     terms: &'a Terms,
     statements: &'a Statements,
-    /// No box of these is up.
-    dark: &'a BTreeSet<SegmentId>,
     /// The newest results that count by the key. Each comes with whether readings of its own tables may merely be late, or
     /// `None` if that depends on the results that it reads.
     counting: Vec<(Ground, Option<bool>)>,
     has_late_readings: bool,
-    unread: BTreeSet<SegmentId>,
-    partly_read: BTreeSet<SegmentId>,
+    cuts: Cuts<'a>,
 }
 
 pub(super) fn draft(
-    (state, grid, dark): (&State, &Grid, &BTreeSet<SegmentId>),
+    (state, grid, hearing): (&State, &Grid, &Hearing),
     terms: &Terms,
     statements: &Statements,
     top: Ground,
 ) -> Result<Draft> {
-    let (counting, unread, partly_read) = Default::default();
-    let mut clerk =
-        Clerk { state, grid, terms, statements, dark, counting, has_late_readings: false, unread, partly_read };
+    let cuts = Cuts::new(state, grid, hearing);
+    let mut clerk = Clerk { state, grid, terms, statements, counting: Vec::new(), has_late_readings: false, cuts };
     let mut draft = Draft::walk(top, statements, |ground, is_newest, behind| clerk.record(ground, is_newest, behind))?;
     let late = clerk.counting.iter().filter(|it| it.1.unwrap_or(clerk.has_late_readings));
-    draft.before = late.map(|(ground, _)| (ground.name(), results(state, ground, last_before))).collect();
-    if !clerk.unread.is_empty() {
-        let uncut = |it| results(state, it, |state, name, own| last_uncut(state, grid, name, own));
+    let uncut = |it| results(state, it, |state, name, own| last_uncut(state, grid, name, own));
+    // Just after a cut, the windows before it lack what the cut has kept away.
+    let usual = |it| if clerk.cuts.has_just_ended { uncut(it) } else { results(state, it, last_before) };
+    draft.before = late.map(|(it, _)| (it.name(), usual(it))).collect();
+    if !clerk.cuts.unread.is_empty() {
         draft.before_cut = clerk.counting.iter().map(|(it, _)| (it.name(), uncut(it))).collect();
     }
-    (draft.chain.unread, draft.chain.partly_read) = (clerk.unread, clerk.partly_read);
+    (draft.chain.unread, draft.chain.partly_read) = (clerk.cuts.unread, clerk.cuts.partly_read);
     Ok(draft)
 }
 
@@ -104,13 +103,14 @@ impl Clerk<'_> {
             format!("reads table {table:?}, which may have lost changes: repeat them, and run `xorcast confirm --table {table}`")
         });
         if is_newest {
-            let may_lack = job.is_provisional();
-            let is_late =
-                may_lack && !pin.reads.is_empty() && (self.note_lacking_boxes(&job, &own) || since.later_rows > 0);
+            let is_late = !pin.reads.is_empty()
+                && (self.cuts.note(&job, &own, since.later_rows > 0)
+                    || self.owing(&job).any(|it| it.2.is_none())
+                    || pin.gaps.leaves_out_files()
+                    || !pin.gaps.sourceless.is_empty());
             self.has_late_readings |= is_late;
-            self.note_dark_segments(&job, &own);
             let counts = statement.is_some_and(Statement::counts_by_key) && self.terms.missing_max > 0.0;
-            let is_settled = is_late || !may_lack || pin.results.is_empty();
+            let is_settled = is_late || pin.results.is_empty();
             self.counting.extend(counts.then(|| (ground.clone(), is_settled.then_some(is_late))));
         }
         Ok(Record {
@@ -152,39 +152,6 @@ impl Clerk<'_> {
         let short = windows
             .filter(|it| may_be_anywhere || named.contains(it) || gaps.expired.contains(it) || was_given_up(*it));
         short.fold([false; 2], |[inside, outside], it| [inside || own.contains(&it), outside || !own.contains(&it)])
-    }
-
-    /// Receipts need not show a cut: one source may stand for many segments, and an operator may have given its windows up.
-    fn note_dark_segments(&mut self, job: &Job, own: &Range<Window>) {
-        if self.dark.is_empty() {
-            return;
-        }
-        let cut = self.dark & &feeding_segments(self.state, job, own.end.start_unix_s - own.start.start_unix_s);
-        let heard = job.pin.reads.keys().flat_map(|table| self.state.input().boxes_with_files(table, own.clone()));
-        let heard = heard.filter_map(|it| self.grid.segment_of(it)).filter(|it| !job.pin.gaps.left_out.contains(it));
-        self.partly_read.extend(heard.filter(|it| cut.contains(it)));
-        self.unread.extend(cut);
-    }
-
-    /// Notes the segments that a job could not read, and says whether any box that it lacks may merely be late. One that has
-    /// delivered nothing in this window or the last is not.
-    fn note_lacking_boxes(&mut self, job: &Job, own: &Range<Window>) -> bool {
-        let (input, gaps) = (self.state.input(), &job.pin.gaps);
-        let before = window_after(own.start, own.start.start_unix_s - own.end.start_unix_s)..own.start;
-        let heard = [own, &before].map(|span| {
-            BTreeSet::from_iter(job.pin.reads.keys().flat_map(|table| input.boxes_with_files(table, span.clone())))
-        });
-        let lacking = Vec::from_iter(lacking_boxes(self.state, job));
-        let segments =
-            |boxes: &BTreeSet<_>| BTreeSet::from_iter(boxes.iter().filter_map(|&it| self.grid.segment_of(it)));
-        let read = &segments(&heard[0]) & &segments(&heard[1]);
-        let is_late = lacking.iter().any(|it| heard.iter().any(|boxes| boxes.contains(it)))
-            || self.owing(job).any(|it| it.2.is_none())
-            || gaps.leaves_out_files()
-            || !gaps.sourceless.is_empty();
-        let unread = lacking.iter().filter_map(|&it| self.grid.segment_of(it)).filter(|it| !read.contains(it));
-        self.unread.extend(unread.chain(gaps.left_out.iter().copied()));
-        is_late
     }
 }
 

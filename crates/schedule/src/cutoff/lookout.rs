@@ -96,6 +96,18 @@ impl Lookout {
         self.findings.borrow().poor.clone()
     }
 
+    /// Those that were out of this box's reach within so long, and are back. Then its own may have been the one cut off.
+    pub fn returned_segments(&self, time: Duration) -> BTreeSet<SegmentId> {
+        let (grid, mut returned) = (self.link.grid(), BTreeSet::new());
+        self.unrest.lock().note(&self.link.health().borrow().down, Instant::now());
+        let boxes = self.unrest.lock().returned_within(time, Instant::now());
+        let was_away = |node| boxes.contains(&node) || !self.link.is_up(node);
+        let touched = BTreeSet::from_iter(boxes.iter().filter_map(|&it| grid.segment_of(it)));
+        returned.extend(touched.into_iter().filter(|&it| grid.nodes_on(it).all(was_away)));
+        returned.extend(grid.segment_of(self.link.id()).filter(|_| !returned.is_empty()));
+        returned
+    }
+
     /// Those that have failed at the last question.
     pub fn just_proven_poor(&self) -> BTreeSet<SegmentId> {
         self.complaints.lock().just_proven()

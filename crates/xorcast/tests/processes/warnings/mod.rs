@@ -1,5 +1,6 @@
 //! An all-clear is stated and checked, and a true row always raises. The windows lie in the past, so no test waits for one.
 
+mod cuts;
 mod oracle;
 
 use serde_json::Value;
@@ -34,8 +35,12 @@ impl Room {
     }
 
     fn on_segments(count: u32, tables: &[&str]) -> Self {
+        Self::on_grid(&format!("--segments {count}"), tables)
+    }
+
+    fn on_grid(options: &str, tables: &[&str]) -> Self {
         let it = Self { site: Site::new(), first: Window::containing(chrono::Utc::now().timestamp() - 6 * 3600, 900) };
-        it.site.ok(&format!("cluster up --cluster c --segments {count} --nodes-per-segment 3 --threads 1"));
+        it.site.ok(&format!("cluster up --cluster c {options} --nodes-per-segment 3 --threads 1"));
         for table in ["r (ts TIMESTAMP, feeder VARCHAR, meter BIGINT, kw BIGINT)"].iter().chain(tables) {
             it.site.write("t.sql", &format!("CREATE TABLE {table}"));
             it.site.ok("table create --cluster c --schema t.sql");

@@ -1,0 +1,85 @@
+//! Which segments' readings an alert's newest results may lack. Receipts need not show a cut: one source may stand for many
+//! segments, and an operator may have given its windows up.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use xorcast_catalog::{Job, State, window_after};
+use xorcast_live::{feeding_segments, lacking_boxes};
+use xorcast_model::{Grid, NodeId, SegmentId, Window};
+
+use crate::Node;
+
+type Segments = BTreeSet<SegmentId>;
+
+/// How the judge's box hears the segments.
+pub(super) struct Hearing {
+    /// No box of these is up.
+    dark: Segments,
+    poor: Segments,
+    /// These were dark in the judged window or the one before, or since.
+    returned: Segments,
+}
+
+pub(super) struct Cuts<'a> {
+    state: &'a State,
+    grid: &'a Grid,
+    hearing: &'a Hearing,
+    /// As in [`xorcast_warn::Chain`].
+    pub unread: Segments,
+    pub partly_read: Segments,
+    /// A segment that feeds the results has returned.
+    pub has_just_ended: bool,
+}
+
+impl Hearing {
+    pub fn of(node: &Node, window: Window, window_s: u32) -> Self {
+        let since_s = node.best_unix_ms() / 1000 - window.start_unix_s + i64::from(window_s);
+        let dark = node.dark_segments().into_iter().map(SegmentId).collect();
+        let returned = node.lookout.returned_segments(Duration::from_secs(since_s.max(window_s.into()) as u64));
+        Self { dark, poor: node.lookout.poor_segments(), returned }
+    }
+}
+
+impl<'a> Cuts<'a> {
+    pub fn new(state: &'a State, grid: &'a Grid, hearing: &'a Hearing) -> Self {
+        Self { state, grid, hearing, unread: [].into(), partly_read: [].into(), has_just_ended: false }
+    }
+
+    /// Notes the segments that a job could not read, and says whether readings that it lacks may merely be late. Those of a
+    /// box or a sound segment that has delivered nothing in this window or the last are not.
+    pub fn note(&mut self, job: &Job, own: &Range<Window>, has_later_rows: bool) -> bool {
+        let (input, gaps, Hearing { dark, poor, returned }) = (self.state.input(), &job.pin.gaps, self.hearing);
+        let before = window_after(own.start, own.start.start_unix_s - own.end.start_unix_s)..own.start;
+        let lacking = BTreeSet::from_iter(lacking_boxes(self.state, job));
+        let (mut is_late, mut unnamed, mut read_of_any) = (has_later_rows, lacking.clone(), Segments::new());
+        for table in job.pin.reads.keys() {
+            let [now, earlier] = [own, &before].map(|span| input.boxes_with_files(table, span.clone()));
+            let named = gaps.shortfalls.iter().filter(|it| it.table == *table).flat_map(|it| &it.sources);
+            let owing = &BTreeSet::from_iter(named.filter_map(|it| it.1.via)) & &lacking;
+            let feeding = feeding_segments(self.state, self.grid, table, own);
+            let (heard, heard_earlier) = (self.segments(&now), self.segments(&earlier));
+            let shaky = &(poor | returned) & &feeding;
+            // The log shows the files that have come since the job began, too.
+            let sure = if has_later_rows { &self.segments(&(&now - &lacking)) - &shaky } else { heard.clone() };
+            let read = &sure & &heard_earlier;
+            let cut = &(dark & &feeding) | &(&(&shaky | &self.segments(&owing)) - &read);
+            is_late |= !shaky.is_empty()
+                || !(&heard_earlier & &feeding).is_subset(&heard)
+                || !lacking.is_disjoint(&(&now | &earlier));
+            self.has_just_ended |= !returned.is_disjoint(&feeding);
+            let is_partly_read = |it: &&_| heard.contains(it) && feeding.contains(it) && !gaps.left_out.contains(it);
+            self.partly_read.extend(cut.iter().filter(is_partly_read));
+            self.unread.extend(cut);
+            unnamed.retain(|it| !owing.contains(it));
+            read_of_any.extend(read);
+        }
+        self.unread.extend(self.segments(&unnamed).difference(&read_of_any).chain(&gaps.left_out));
+        is_late
+    }
+
+    fn segments(&self, boxes: &BTreeSet<NodeId>) -> Segments {
+        boxes.iter().filter_map(|&it| self.grid.segment_of(it)).collect()
+    }
+}
