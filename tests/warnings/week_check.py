@@ -407,6 +407,19 @@ class Week(unittest.TestCase):
         self.town.down = set()
         self.relieve(dead)
 
+    def dead_box_and_late_collector(self, dead: str, late: str, *_: str) -> None:
+        box = node(BOXES[dead])["name"]
+        self.overload(dead, late)
+        self.town.down, self.town.late[late] = {dead}, []
+        xorcast(f"cluster fault kill {box}")
+        self.assert_held(dead, late)
+        self.town.catch_up(late)
+        self.relieve(late)
+        self.at_receivers(dead, ALERTS)
+        xorcast(f"cluster fault restart {box}")
+        self.town.down = set()
+        self.relieve(dead)
+
     def switch_correction_and_late_collector(
         self, own: str, other: str, late: str, *_: str
     ) -> None:
@@ -475,6 +488,7 @@ class Week(unittest.TestCase):
             self.cut,
             self.late_weather,
             self.dead_box_and_reboot,
+            self.dead_box_and_late_collector,
             self.switch_correction_and_late_collector,
             self.restore,
         ]
