@@ -7,7 +7,7 @@ WITH ranked AS (
   FROM readings),
 -- Load counts on the feeder that its readings name, and a meter is due on the one that the list names.
 entries AS (
-  SELECT meter_id, feeder_id, avg(kw) AS kw, count(kw) AS readings,
+  SELECT meter_id, feeder_id, avg(kw) AS mean_kw, count(kw) AS readings,
          min(epoch(ts)) FILTER (WHERE kw IS NOT NULL) AS first_s, max(epoch(ts)) FILTER (WHERE kw IS NOT NULL) AS last_s,
          NULL AS readings_due, NULL AS peak_kw
   FROM ranked WHERE pick = 1 GROUP BY 1, 2
@@ -29,12 +29,14 @@ judged AS (
          greatest(0, lacks - 0.1, CASE WHEN ends * readings_due < 0.5 THEN least(lacks, ends) ELSE ends END) AS late_share
   FROM (SELECT *, 1 - span - 1 / nullif(readings_due, 0) AS ends FROM heard)),
 shared AS (
-  SELECT *, max(late_share) OVER own > 0 AS is_late,
+  -- A meter that is switched within the window counts on each feeder for its time there.
+  SELECT *, CASE WHEN is_listed THEN mean_kw * (readings / nullif(on_any_feeder, 0)) ELSE mean_kw END AS kw,
+         max(late_share) OVER own > 0 AS is_late,
          max(CASE WHEN is_whole THEN late_share ELSE 1 END) FILTER (WHERE peak_kw IS NOT NULL) OVER own AS unheard_share,
          max(greatest(0, lacks - late_share)) FILTER (WHERE is_whole) OVER own AS dropped_share
   FROM judged WINDOW own AS (PARTITION BY meter_id)),
 feeders AS (
-  SELECT feeder_id, sum(kw) AS kw, sum(readings) AS readings,
+  SELECT feeder_id, coalesce(sum(kw), max(0) FILTER (WHERE is_whole)) AS kw, sum(readings) AS readings,
          count(*) FILTER (WHERE is_whole) AS meters,
          count(peak_kw) AS due,
          coalesce(sum(peak_kw) FILTER (WHERE NOT is_whole), 0) AS silent_kw,
@@ -49,7 +51,7 @@ feeders AS (
          md5(string_agg(meter_id, chr(9) ORDER BY meter_id) FILTER (WHERE is_guest))
            || CASE WHEN bool_or(is_guest AND is_late) THEN '?' ELSE '' END AS guests,
          sum(listed_kw) FILTER (WHERE is_guest) AS guests_kw,
-         avg(kw) * count(*) FILTER (WHERE peak_kw IS NOT NULL AND on_any_feeder = 0) AS unheard_kw
+         coalesce(avg(mean_kw), 0) * count(*) FILTER (WHERE peak_kw IS NOT NULL AND on_any_feeder = 0) AS unheard_kw
   FROM shared GROUP BY 1)
 -- Any other is silent. In full_kw, each that has none draws the others' mean, within silent_kw.
 -- A count of 0 would say that the feeder has no readings. So where only silent or unlisted meters gave any, they count as one more.

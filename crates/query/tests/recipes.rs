@@ -682,6 +682,29 @@ fn a_battery_that_is_heard_only_while_it_exports_hides_no_load() {
 }
 
 #[test]
+fn a_meter_that_is_switched_in_mid_quarter_counts_on_each_feeder_for_its_time_there() {
+    let rows = ["10:15:00,own,F1,0,125", "10:15:00,G,F1,0,-90", "10:20:00,G,F2,0,-90", "10:25:00,G,F2,0,-90"];
+    let loads = quarter_load("own,F1,1,150\nG,F1,3,90\nother,F2,1,1\n", &rows);
+    assert_eq!(Vec::from_iter(loads.iter().map(|it| it.split(',').nth(1).unwrap())), ["95.0", "-60.0"]);
+}
+
+#[test]
+fn a_feeder_whose_meters_are_all_heard_elsewhere_is_safe() {
+    let (meters, other) = ("own,F1,1,120\nother,F2,1,9\n", "10:15:00,other,F2,0,5");
+    assert_eq!(chain(meters, &["10:15:00,own,F1,0,40", other], &[&["10:15:00,own,F2,0,40", other]]), "False");
+}
+
+#[test]
+fn a_switch_from_a_feeder_that_has_left_the_list_is_no_longer_allowed_for() {
+    let list = |feeder| format!("own,F1,1,60\nswitched,{feeder},1,90\n");
+    let own = "10:15:00,own,F1,0,40";
+    let [on_f1, on_f2, on_f3] = ["F1", "F2", "F3"].map(|it| format!("10:15:00,switched,{it},0,2"));
+    let last = [(list("F2"), &[own, &on_f1][..]), (list("F2"), &[own]), (list("F3"), &[own, &on_f3])];
+    let (usual, last) = (quarter_load(&list("F2"), &[own, &on_f2]), last.map(|it| quarter_load(&it.0, it.1)));
+    assert_eq!([chain_over(&usual, &last[..2]), chain_over(&usual, &last)], ["", "False"]);
+}
+
+#[test]
 fn a_meter_whose_readings_name_a_misspelt_feeder_is_missed_on_its_own() {
     let (meters, own) = ("own,F1,1,60\nlarge,F1,1,90\n", "10:15:00,own,F1,0,40");
     let usual = [own, "10:15:00,large,F1,0,5"];
