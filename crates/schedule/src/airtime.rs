@@ -5,7 +5,7 @@
 
 use std::ops::Deref;
 
-use xorcast_catalog::{Job, JobState, State};
+use xorcast_catalog::{Gaps, Job, JobState, State};
 use xorcast_job::Phase;
 use xorcast_model::{JobError, Window};
 
@@ -13,6 +13,8 @@ use crate::RECENT_WINDOWS;
 
 /// So many final results of a window are outside the share. Each is kept for ever, so an idle grid is no reason for more.
 const FREE_FINAL_RESULTS: usize = 8;
+/// So many times a window may take in late boxes without waiting for the share.
+const OVERDRAFTS_MAX: usize = 4;
 const SHARE_DIVISOR: i64 = 10;
 /// Unused time is saved up over half of the shortest schedule's window, within these limits.
 const SAVING_MS_MIN: i64 = 30_000;
@@ -26,6 +28,15 @@ const STATISTICS_READ_FROM_MS: i64 = 1_000;
 /// Whether a rerun is outside the share, given its window's earlier jobs.
 pub(crate) fn is_free<J: Deref<Target = Job>>(is_final: bool, earlier: impl Iterator<Item = J>) -> bool {
     is_final && earlier.filter(|job| is_final_result(job)).nth(FREE_FINAL_RESULTS - 1).is_none()
+}
+
+/// Whether a provisional rerun with these gaps may start without room, given its window's earlier jobs, newest first. It is paid
+/// for all the same. One dead box would otherwise make every late one wait, and with it the warnings that it holds.
+pub(crate) fn may_overdraw<'a>(gaps: &'a Gaps, earlier: impl Iterator<Item = &'a Job>) -> bool {
+    let results = earlier.filter(|job| job.output().is_some()).map(|job| &job.pin.gaps);
+    let lacking = Vec::from_iter([gaps].into_iter().chain(results).map(|it| it.missing_boxes.len()));
+    let mut gains = lacking.windows(2).map(|it| it[0] < it[1]);
+    gains.next() == Some(true) && gains.filter(|&it| it).count() < OVERDRAFTS_MAX
 }
 
 /// Or would be without its conflicts, which no scheduler can foresee.

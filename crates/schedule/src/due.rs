@@ -67,6 +67,8 @@ enum Reason {
     Owed,
     /// It was final, and is so again with other rows.
     Corrected,
+    /// It stays provisional, but a box that it lacked has delivered all.
+    Filled,
     /// It will only get another provisional result.
     Refresh,
     /// Its job reads slow input, and nobody waits for it.
@@ -178,7 +180,8 @@ impl Outlook<'_> {
         };
         let has_room = LazyCell::new(|| airtime::has_room(self.state, self.now_unix_ms));
         let may_start = |(reason, _, closed): &(Reason, Submission, ClosedWindow)| {
-            airtime::is_free(*reason != Reason::Refresh, closed.history.jobs.iter().map(|job| &**job)) || *has_room
+            let jobs = closed.history.jobs.iter().map(|job| &**job);
+            *reason == Reason::Filled || airtime::is_free(*reason != Reason::Refresh, jobs) || *has_room
         };
         let rerun = reruns.into_iter().filter(may_start).min_by_key(|it @ (reason, _, closed)| {
             let began_unix_ms = closed.history.jobs[0].submitted.unix_ms.min(self.now_unix_ms);
@@ -351,7 +354,14 @@ impl Outlook<'_> {
         // A box or two must not keep the others' late rows from those who read the newest windows.
         let may_wait = !closed.is_recent || pinned.missing_boxes.len() > self.faults_max;
         let is_due = is_far_better || self.has_passed(last.submitted.unix_ms, delay_ms);
-        (is_due && !(may_wait && self.awaits_backlog(closed, query, Some(pinned)))).then_some(Reason::Refresh)
+        // A late box changes a lookback in every later window.
+        let is_own_time = query.range.as_ref().is_none_or(|it| it.start >= closed.window);
+        let is_filled = is_own_time && airtime::may_overdraw(gaps, history.jobs.iter().map(|job| &**job));
+        (is_due && !(may_wait && self.awaits_backlog(closed, query, Some(pinned)))).then_some(if is_filled {
+            Reason::Filled
+        } else {
+            Reason::Refresh
+        })
     }
 
     /// Whether the window's final job may start beside this first one. That one then yields to it, as `admission` says.
@@ -504,7 +514,7 @@ pub fn backlog(state: &State, of: &RankedSchedule, s: u8, now_unix_ms: i64, wind
             .first()
             .is_some_and(|it| !matches!(history.ending(it), Ending::Committed | Ending::Interrupted));
         let is_free =
-            reason == Reason::Owed || airtime::is_free(reason < Reason::Refresh, history.jobs.iter().map(|job| &**job));
+            reason == Reason::Owed || airtime::is_free(reason < Reason::Filled, history.jobs.iter().map(|job| &**job));
         (is_free && (!has_failed || history.is_backfill_due())).then_some(submission)
     };
     windows.iter().filter_map(due).collect()

@@ -129,6 +129,24 @@ async fn old_windows_are_corrected_at_once_but_those_that_keep_changing_take_tur
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_late_box_is_taken_in_beside_a_dead_one_though_other_reruns_have_spent_the_share() {
+    let site = Site::small().await;
+    let set_cost = |s| site.cpus.iter().for_each(|cpu| cpu.set_simulated_costs(Duration::ZERO, Duration::from_secs(s)));
+    for index in -4..0 {
+        site.deliver(0..if index == -3 { 3 } else { 4 }, index).await;
+    }
+    site.schedule(-4).await;
+    site.job(-4, "", 60).await;
+    set_cost(50);
+    ingest(&site.nodes[0], window(-4), "late", &[(7, 1)]).await.unwrap();
+    let rerun = site.job(-4, ".2", 900).await;
+    assert!(rerun.ended_unix_ms.unwrap() - rerun.submitted_unix_ms > 90_000);
+    set_cost(0);
+    site.deliver(3..4, -3).await;
+    site.assert_output(&site.job(-3, ".2", 90).await, 0..4).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_window_whose_last_job_was_held_up_is_corrected_in_its_turn() {
     let site = Site::small().await;
     let set_cost = |s| site.cpus.iter().for_each(|cpu| cpu.set_simulated_costs(Duration::ZERO, Duration::from_secs(s)));
