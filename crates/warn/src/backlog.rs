@@ -18,6 +18,8 @@ pub struct Past {
     pub unread: Boxes,
     /// Now.
     pub owing: Boxes,
+    /// It has no readings, and none are owed, as after an expiry. That is no delivery, and none is to come.
+    pub is_bare: bool,
 }
 
 /// One box's unbroken run of such windows.
@@ -35,7 +37,7 @@ pub fn growing_windows(
     stale_after_ms: i64,
 ) -> BTreeSet<Window> {
     let (mut outages, mut ended) = (BTreeMap::<NodeId, Outage>::new(), Vec::new());
-    for (windows_back, Past { window, lacked, unread, owing }) in (0..).zip(past) {
+    for (windows_back, Past { window, lacked, unread, owing, is_bare }) in (0..).zip(past) {
         let lacked = &(&lacked | &unread) - away;
         ended.extend(outages.extract_if(.., |node, _| !lacked.contains(node)).map(|it| it.1));
         if windows_back * i64::from(window_s) * 1000 < stale_after_ms {
@@ -45,7 +47,7 @@ pub fn growing_windows(
         } else if outages.is_empty() {
             break;
         }
-        for (node, outage) in &mut outages {
+        for (node, outage) in outages.iter_mut().filter(|_| !is_bare) {
             outage.is_delivered |= !owing.contains(node);
             outage.unread.extend(unread.contains(node).then_some(window));
         }
@@ -58,14 +60,15 @@ pub fn growing_windows(
 mod tests {
     use super::*;
 
-    /// Newest first: `.` was on time, `x` is owed, `+` has come and was read, and `u` has come and was not.
+    /// Newest first: `.` was on time, `x` is owed, `+` has come and was read, `u` has come and was not, and `e` has expired.
     fn growing(history: &str, is_away: bool, stale_after_windows: i64) -> Vec<i64> {
         let boxes = |has: bool| Boxes::from_iter(has.then_some(NodeId(1)));
         let past = (0..).zip(history.chars()).map(|(back, it): (i64, _)| Past {
             window: Window { start_unix_s: back },
             lacked: boxes(it != '.'),
-            unread: boxes("xu".contains(it)),
+            unread: boxes("xue".contains(it)),
             owing: boxes(it == 'x'),
+            is_bare: it == 'e',
         });
         growing_windows(past, &boxes(is_away), 1, stale_after_windows * 1000).iter().map(|it| it.start_unix_s).collect()
     }
@@ -75,6 +78,12 @@ mod tests {
         assert_eq!(growing("xxx..x", false, 2), [0, 1, 2]);
         assert_eq!(growing(".+ux.x", false, 2), [2, 3]);
         assert!(growing("xxx..x", true, 2).is_empty());
+    }
+
+    #[test]
+    fn a_window_that_has_expired_neither_grows_nor_shows_a_delivery() {
+        assert!(growing("..xee", false, 9).is_empty());
+        assert_eq!(growing("..+xe", false, 9), [3]);
     }
 
     #[test]

@@ -225,6 +225,10 @@ impl Judgement {
         self.unmoved.contains(key) && self.unread.is_subset(unread_when_fired)
     }
 
+    pub(crate) fn why_keys_may_lack(&self) -> Option<&str> {
+        self.blind.as_deref().or(self.may_lack_keys.then_some("it has no row while readings are missing"))
+    }
+
     /// For a result whose chain cannot be examined.
     pub fn blind(reason: String, finding: &Finding) -> Self {
         let holds_all = Arc::<str>::from(&*reason);

@@ -2,6 +2,7 @@
 //! the results behind it have been judged.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use crate::{Judgement, Terms, Version};
 
@@ -78,6 +79,19 @@ impl Finding {
         };
         let reason = doubts.get(key).or(holds_all.as_ref()).map_or("the newest result has no row for it", |it| it);
         (!clear.contains(key)).then(|| reason.to_owned())
+    }
+
+    /// A key that has lost its row with its readings must not pass for clear.
+    pub(crate) fn miss_keys_of(&mut self, earlier: &Self) {
+        let Sight::Judged(judgement) = &mut self.sight else { return };
+        let Some(reason) = judgement.why_keys_may_lack().map(Arc::<str>::from) else { return };
+        let Judgement { clear, doubts, .. } = judgement;
+        let judged = earlier.judgement().into_iter().flat_map(|it| it.clear.iter().chain(it.doubts.keys()));
+        let keys = earlier.firing.keys().chain(&earlier.safe).chain(&earlier.undecided).chain(judged);
+        let gone =
+            keys.filter(|&key| !clear.contains(key) && !doubts.contains_key(key) && !self.firing.contains_key(key));
+        let gone = BTreeSet::from_iter(gone).into_iter().take(KEYS_MAX.saturating_sub(doubts.len()));
+        doubts.extend(gone.map(|key| (key.clone(), reason.clone())));
     }
 
     /// With the live result of its window, which could read what its own job had to leave out.

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use xorcast_model::{SegmentId, Window};
 
-use crate::finding::KEYS_MAX;
 use crate::{Figures, Finding, Judgement, Sight, Version, Warning};
 
 /// What an operator has said of an alert.
@@ -59,24 +58,25 @@ impl Sentry {
         if Some(finding.version) < self.version() {
             return;
         }
-        if let Sight::Judged(Judgement { clear, doubts, blind, may_lack_keys, .. }) = &mut finding.sight {
+        if let Sight::Judged(Judgement { blind, .. }) = &finding.sight {
             self.failure.clone_from(blind);
             self.sighted = self.sighted.max(blind.is_none().then_some(finding.version));
-            // A key that has lost its row with its readings must not pass for clear.
-            if let Some(last) = self.judged.as_ref().filter(|_| blind.is_some() || *may_lack_keys) {
-                let reason = Arc::<str>::from(blind.as_deref().unwrap_or("it has no row while readings are missing"));
-                let earlier = last.judgement().into_iter().flat_map(|it| it.clear.iter().chain(it.doubts.keys()));
-                let gone = earlier.chain(last.firing.keys()).filter(|&key| {
-                    !clear.contains(key) && !doubts.contains_key(key) && !finding.firing.contains_key(key)
-                });
-                let gone = Vec::from_iter(gone.take(KEYS_MAX.saturating_sub(doubts.len())));
-                doubts.extend(gone.into_iter().map(|key| (key.clone(), reason.clone())));
-            }
         }
+        self.judged.iter().for_each(|last| finding.miss_keys_of(last));
         self.newest = Some(Arc::new(finding));
         if !self.is_pending() {
             self.judged.clone_from(&self.newest);
         }
+    }
+
+    /// Whether keys may have gone from the judged result with their readings.
+    pub fn may_lack_keys(&self) -> Option<bool> {
+        Some(self.judged.as_ref()?.judgement()?.why_keys_may_lack().is_some())
+    }
+
+    /// Takes in the keys of an earlier result, which another box has judged.
+    pub fn recall(&mut self, earlier: &Finding) {
+        self.judged.iter_mut().for_each(|it| Arc::make_mut(it).miss_keys_of(earlier));
     }
 
     pub fn fail(&mut self, reason: String) {

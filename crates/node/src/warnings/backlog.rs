@@ -39,16 +39,15 @@ impl<'a> Backlog<'a> {
         };
         let mut next_began = self.began(own);
         let past = |window| {
-            let owing = self.owing(window);
             let unread = match gaps.missing.contains(&window) {
-                true => &owing | &self.boxes_with_files(window),
+                true => &self.owing(window) | &self.boxes_with_files(window),
                 false => gaps.provisional.contains(&window).then(|| lacking_in(window)).flatten().unwrap_or_default(),
             };
             let mut jobs = self.state.revisions(self.name, window).filter(|it| it.output().is_some());
             let then = jobs.find(|it| next_began.is_none_or(|next| it.pin.position < next));
             let lacked = then.map_or_else(|| self.grid.nodes().collect(), |it| lacking_below(self.state, it));
             next_began = self.began(window).into_iter().chain(next_began).min();
-            Past { window, lacked, unread, owing }
+            self.past(window, lacked, unread)
         };
         let windows = (1..).map(|back| window_after(own, -back * step_s)).take_while(|&it| it >= first);
         let away = self.owing(window_after(reader.own_end(), -step_s).max(own));
@@ -67,12 +66,17 @@ impl<'a> Backlog<'a> {
         let past = |window| {
             let then = self.state.revisions(self.name, window).filter(|it| it.output().is_some()).last();
             let lacked = then.map_or_else(|| self.grid.nodes().collect(), |it| lacking_in(&it, window));
-            Past { window, lacked, unread: lacking_in(reader, window), owing: self.owing(window) }
+            self.past(window, lacked, lacking_in(reader, window))
         };
         let step_s = i64::from(self.window_s);
         let windows = (1..).map(|back| window_after(own, -back * step_s));
         let windows = windows.take_while(|&it| window_after(it, step_s) > first);
         !growing_windows(windows.map(past), &self.owing(own), self.window_s, terms.stale_after_ms).is_empty()
+    }
+
+    fn past(&self, window: Window, lacked: BTreeSet<NodeId>, unread: BTreeSet<NodeId>) -> Past {
+        let owing = self.owing(window);
+        Past { window, lacked, unread, is_bare: owing.is_empty() && self.boxes_with_files(window).is_empty(), owing }
     }
 
     /// Where the log was when the window first ran.

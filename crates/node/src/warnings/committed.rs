@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use xorcast_catalog::{Job, Leadership, State};
-use xorcast_live::jobs_of_own_time;
+use xorcast_live::{WINDOWS_BEFORE, jobs_of_own_time, lacking_boxes};
 use xorcast_model::Window;
 use xorcast_model::engine::OutputFormat;
-use xorcast_warn::Version;
+use xorcast_warn::{Terms, Version};
 
 use super::ground::Ground;
 use super::inquiry::Inquiry;
@@ -20,23 +20,58 @@ use crate::{Error, ErrorKind, Node, Result};
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 const READ_WAIT_MAX: Duration = Duration::from_secs(60);
+const RECALLED_WINDOWS_MAX: usize = 1_000;
 
 /// The window and the revision of a schedule's newest result.
 pub(super) fn newest(state: &State, name: &str) -> Option<(Window, u32)> {
     state.windows_run(name).find_map(|window| Some((window, state.result(name, window)?.revision)))
 }
 
+pub(super) async fn follow(node: &Node, lead: Leadership, post: Post<'_>) {
+    let Some(terms) = terms_of(&post.of.schedule) else { return };
+    tokio::join!(biased; judge_each(node, lead.clone(), &post, &terms), recall_keys(node, &lead, &post, &terms));
+}
+
+/// Another leader may have seen a key lose its row. The last results have it, or the last that lacked nothing.
+async fn recall_keys(node: &Node, lead: &Leadership, post: &Post<'_>, terms: &Terms) {
+    if !post.may_lack_keys().await {
+        return;
+    }
+    let (name, sql) = (post.of.name.clone(), post.of.schedule.sql.clone());
+    let earlier = lead.study(move |state| {
+        let results = state.windows_run(&name).filter_map(|window| Some((window, state.result(&name, window)?)));
+        let mut found = Vec::new();
+        for (window, job) in results.take(RECALLED_WINDOWS_MAX).take_while(|it| it.1.sql == sql) {
+            let is_whole = |it: &Job| it.pin.given_up.is_empty() && lacking_boxes(state, it).next().is_none();
+            let is_last = !found.is_empty() && jobs_of_own_time(state, job.clone()).iter().all(|it| is_whole(it));
+            found.extend((is_last || found.len() <= WINDOWS_BEFORE).then_some((window, job.revision)));
+            if is_last {
+                break;
+            }
+        }
+        found
+    });
+    let inquiry = Inquiry::new(node, post.of, post.all, terms, Some(lead.clone()));
+    for (window, revision) in earlier.await.into_iter().skip(1) {
+        let ground = Ground::Committed(post.of.name.clone(), window, revision);
+        match in_time(node, inquiry.read(&ground, Version::before(terms.defined_unix_ms, window))).await {
+            Ok(finding) => post.tell(|it| it.recall(&finding)),
+            Err(error) => tracing::warn!(%error, "keys that only {} had are not listed as unknown", ground.name()),
+        }
+    }
+}
+
 /// A result that takes long to judge is finished all the same, or revisions that come faster would starve the alert.
-pub(super) async fn follow(node: &Node, mut lead: Leadership, post: Post<'_>) {
-    let (name, Some(terms), mut judged) = (&post.of.name, terms_of(&post.of.schedule), None) else { return };
-    let mut inquiry = Inquiry::new(node, post.of, post.all, &terms, Some(lead.clone()));
+async fn judge_each(node: &Node, mut lead: Leadership, post: &Post<'_>, terms: &Terms) {
+    let (name, mut judged) = (&post.of.name, None);
+    let mut inquiry = Inquiry::new(node, post.of, post.all, terms, Some(lead.clone()));
     loop {
         let newest = lead.state(|state| newest(state, name));
         let Some((window, _)) = newest.filter(|_| newest != judged) else {
             tokio::join!(lead.changed(), sleep(LOOK_INTERVAL));
             continue;
         };
-        match judge(&mut inquiry, &lead, &post, window).await {
+        match judge(&mut inquiry, &lead, post, window).await {
             Ok(()) => judged = newest,
             Err(error) => {
                 post.tell(|it| it.fail(format!("window {window} cannot be judged: {error}")));

@@ -73,6 +73,16 @@ pub(super) struct Post<'a> {
 }
 
 impl Post<'_> {
+    /// Waits for the first judgement.
+    pub async fn may_lack_keys(&self) -> bool {
+        let answer = |all: &Sentries| all.get(&self.of.name)?.may_lack_keys();
+        self.sentries
+            .subscribe()
+            .wait_for(|all| answer(all).is_some())
+            .await
+            .is_ok_and(|all| answer(&all) == Some(true))
+    }
+
     pub fn tell(&self, news: impl FnOnce(&mut Sentry)) {
         self.sentries
             .send_modify(|all| all.get_mut(&self.of.name).into_iter().zip([news]).for_each(|(it, news)| news(it)));

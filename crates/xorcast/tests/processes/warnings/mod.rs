@@ -348,6 +348,25 @@ fn handled_history_holds_a_key_for_as_long_as_its_backlog_is_being_delivered() {
 }
 
 #[test]
+fn an_outage_whose_window_has_no_input_any_more_is_no_backlog() {
+    let old = room_with_two_collectors();
+    old.push("r", 1, 0, [FINE, &[]]);
+    old.expect(1, &[("b", "")]);
+    old.site.ok("backup --cluster c --to copy --plain");
+    let new = Room { first: old.first, site: Site::new() };
+    new.site.ok("cluster up --cluster c --nodes-per-segment 3 --threads 1");
+    new.site.ok(&format!("restore --cluster c --from {}", old.site.path("copy").display()));
+    new.site.ok("confirm --cluster c --all");
+    for index in 2..=4 {
+        new.push("r", index, 1, [&[], FINE]);
+        new.push("r", index, 0, [FINE, &[]]);
+        let window = new.window(index);
+        new.site.ok(&format!("schedule result --cluster c --name load --window {window} --output out.csv --wait 60"));
+    }
+    eventually("it is cleared", || new.site.ok_json("warning list --cluster c --json")["firing"][0].is_null());
+}
+
+#[test]
 fn windows_without_a_result_hold_all_keys_until_the_backlog_of_a_full_outage_is_in() {
     let room = room_with_two_collectors();
     let push = |index| {
@@ -611,7 +630,7 @@ fn a_dead_collector_is_no_cut_to_an_alert_that_reads_the_weather_too() {
 }
 
 #[test]
-fn known_issue_a_new_leader_does_not_list_a_key_that_had_lost_its_row() {
+fn a_new_leader_lists_a_key_that_had_lost_its_row() {
     let room = room_with_two_collectors();
     let unknown = |index| {
         room.expect(index, &[]);
@@ -624,7 +643,7 @@ fn known_issue_a_new_leader_does_not_list_a_key_that_had_lost_its_row() {
     room.push("r", 2, 0, [FINE, &[]]);
     assert_eq!(unknown(2), 1);
     room.restart_leader();
-    assert_eq!(unknown(2), 0);
+    eventually("it is listed again", || unknown(2) == 1);
 }
 
 #[test]
