@@ -149,7 +149,11 @@ impl Jobs {
     /// Just before the table is dropped.
     pub fn outlive_table(&mut self, model: &Model) {
         for index in 0..self.0.len() {
-            if !self.has_withdrawn_input(model, &self.0[index]) {
+            // A dropped table leaves no word of segments, so a copy on one that the job left out will do.
+            let job = &self.0[index];
+            let has_its_rows = matches!(job.read, Read::Rows { table, .. } if table == model.table)
+                && !job.differs_from(&job.all_holdings(model));
+            if has_its_rows || !self.has_withdrawn_input(model, job) {
                 self.0[index].outlived_at = Some(model.now);
                 let job = &self.0[index];
                 let is_result =
@@ -247,7 +251,7 @@ impl Jobs {
                         .count()
                 };
                 let mut withdrawn = listings.iter().filter(|it| model.was_withdrawn(it)).filter(is_news);
-                withdrawn.any(|it| times(it, &job.all_holdings(model)) < times(it, listings))
+                withdrawn.any(|it| times(it, &job.holdings(model)) < times(it, listings))
             }
         }
     }

@@ -118,6 +118,22 @@ fn a_twin_that_was_written_off_can_be_withdrawn_after_the_other() {
     assert_eq!(failures([110_009_772]), [None]);
 }
 
+/// The log has it only as a push, and the lost history withdrew it by the name of its spool's copy.
+#[test]
+fn a_recovery_withdraws_a_file_that_went_whole_under_any_name() {
+    assert_eq!(failures([130_049_864]), [None]);
+}
+
+#[test]
+fn a_recalled_withdrawal_does_not_bring_back_a_source_that_was_stopped() {
+    assert_eq!(failures([130_009_583, 130_070_089]), [None; 2]);
+}
+
+#[test]
+fn a_partial_receipt_ends_an_operators_word_that_a_window_is_refilled() {
+    assert_eq!(failures([130_048_482, 130_032_195]), [None; 2]);
+}
+
 /// Its flawed file was dismissed, and has come again.
 #[test]
 fn known_issue_after_a_recovery_a_result_can_be_called_void_though_it_has_the_right_rows() {

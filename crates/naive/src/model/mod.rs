@@ -85,6 +85,8 @@ enum Fact {
     Withdrawn(File, bool),
     TakenOut(File, Window, Target),
     WithdrawnFromALostTable(File),
+    /// Its source was owed when it was taken out.
+    WasOwed(File),
     /// Its bytes have been withdrawn.
     Suspect(File),
     /// It is suspect only for such files, and no receipt has named either.

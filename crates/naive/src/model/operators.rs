@@ -78,7 +78,10 @@ impl Model {
         let reached = self.listings.iter().filter(|it| goes(it)).map(|it| it.window).chain(WINDOWS.filter(names_it));
         let reached = Vec::from_iter(reached.chain([window]));
         reached.iter().for_each(|&it| self.say(Fact::Thinned(it)));
-        self.say(Fact::TakenOut(file, window, target));
+        self.say(Fact::TakenOut(file, window, if goes_whole { Target::Digest(file.1) } else { target }));
+        if self.is_owed(self.owner(file)) {
+            self.say(Fact::WasOwed(file));
+        }
         self.say(Fact::Touched(window));
         self.say(Fact::StruckOff(file, window));
 

@@ -62,7 +62,8 @@ impl Model {
                     Source::Spool(node) if was_pushed => Source::Pusher(node),
                     source => source,
                 };
-                if self.standing(source) == Standing::Unknown && !matches!(source, Source::Spool(_)) {
+                let is_forgotten = self.standing(source) == Standing::Unknown && !matches!(source, Source::Spool(_));
+                if is_forgotten && facts.contains(&Fact::WasOwed(file)) {
                     self.hear_from(source, None, source != file.0);
                     self.say(Fact::HasPushed(source));
                 }

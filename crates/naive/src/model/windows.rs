@@ -51,11 +51,15 @@ impl Model {
         }
     }
 
+    /// An operator's word on one window stands only in place of a receipt that has not come.
+    fn has_stand_in(&self, source: Source, window: Window) -> bool {
+        self.vouches(Fact::StoodIn(source, Some(window)), source, window) && !self.has_receipt(source, window)
+    }
+
     fn is_stood_in_for(&self, source: Source, window: Window) -> bool {
         let pause = self.facts().rfind(|it| matches!(it.1, Fact::Paused(it, ..) if it == source));
         let paused_at = pause.filter(|it| matches!(it.1, Fact::Paused(.., end) if window < end)).map(|it| it.0);
-        let worth = self.worth(source, window);
-        (self.vouches(Fact::StoodIn(source, Some(window)), source, window) && worth.is_none()
+        (self.has_stand_in(source, window)
             || self.when(Fact::StoodIn(source, None)).max(paused_at)
                 > self.when(Fact::Stands(source, Standing::Unknown)))
             && !self.has_untaken_files(source)
@@ -255,7 +259,7 @@ impl Model {
             let had = self.held_since(window, self.when(Fact::Expired { window, was_whole: true }));
             Listing::content(had.iter()) == Listing::content(self.listed_at(window, self.now))
         };
-        let is_stood_in_for = |it| self.vouches(Fact::StoodIn(it, Some(window)), it, window);
+        let is_stood_in_for = |it| self.has_stand_in(it, window);
         let has_no_copies = || !self.traits().has_key || has_its_files() || Source::all().any(is_stood_in_for);
         let has_a_sign = self.has(Fact::ThinnedWhole(window)) && has_its_files()
             || rows_at(self.now) >= most_rows && has_no_copies()
