@@ -55,6 +55,9 @@ pub struct Change {
     /// Whether an earlier job of its window has committed.
     #[n(6)]
     pub is_revision: Option<bool>,
+    /// It only tells that a table has become unconfirmed or been confirmed, and the result was current before that.
+    #[n(7)]
+    pub is_of_confirmation: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
@@ -134,7 +137,7 @@ impl State {
             Refusal::Invalid(format!("cursor {after} is not one of schedule {schedule:?}, or went in a forced recovery: start again without a cursor"))
         })?;
         let end = series.feed_entries.min(first + limit.min(PAGE_ITEMS_MAX));
-        let change = |index: usize, Entry { job: position, standing, .. }| {
+        let change = |index: usize, Entry { job: position, standing, is_of_confirmation, .. }| {
             let job = self.jobs.at(position);
             let (window, committed_unix_ms) = (job.slot()?.1, job.committed()?.unix_ms);
             let is_earlier_result =
@@ -147,6 +150,7 @@ impl State {
                 is_provisional: job.is_provisional(),
                 committed_unix_ms,
                 standing,
+                is_of_confirmation,
             })
         };
         let changes = series.feed.range(first..end).filter_map(|(index, entry)| change(index, *entry)).collect();
@@ -214,9 +218,10 @@ impl State {
             self.forget_findings_on(job);
             let (at, series) = (self.position, self.series_mut(name));
             let slot = series.slot_mut(window);
-            slot.told = Standing::Current;
-            let entry = slot.result.as_ref().map(|result| Entry { at, job: result.position, standing: None });
-            entry.into_iter().for_each(|entry| series.tell(entry));
+            (slot.told, slot.told_before_doubt) = (Standing::Current, None);
+            if let Some(job) = slot.result.as_ref().map(|result| result.position) {
+                series.tell(Entry { at, job, standing: None, is_of_confirmation: None });
+            }
             self.note_touched([(results_table(name), [window].into())].into(), Review::Current);
         }
         let series = &self.series[name];
@@ -300,14 +305,14 @@ impl State {
 
     /// Whether [`crate::Command::Review`] has anything to do.
     pub fn has_unreviewed_results(&self) -> bool {
-        self.series.values().any(|it| it.unreviewed.is_some())
+        self.series.values().any(|it| it.unreviewed.is_some() || it.retells_before.is_some())
     }
 
     /// Their readers were put off with them, so nothing spreads from here.
     pub(crate) fn resume_reviews(&mut self) -> Verdict {
         let names = self.series.iter().filter(|(_, it)| it.unreviewed.is_some()).map(|(name, _)| name.clone());
         let names = names.sorted_by_cached_key(|name| self.weight_of_a_result(name));
-        let has_any = names.len() > 0;
+        let has_any = self.has_unreviewed_results();
         self.with_findings(|state| {
             for name in names {
                 while state.allowance != Some(0)
@@ -317,6 +322,7 @@ impl State {
                 }
             }
         });
+        self.resume_retelling();
         changed(has_any)
     }
 
@@ -334,15 +340,12 @@ impl State {
 
     /// Gives what it added to the feed.
     fn review_one(&mut self, name: &str, window: Window) -> Option<Standing> {
-        let result = self.result(name, window)?;
+        let result = self.result(name, window)?.into_owned();
         let standing = Standing::from(Comparison::new(self).filed(&result).since);
         let is_settled = standing == Standing::Current && self.needs_no_other(name, window, &result);
-        let (at, job) = (self.position, result.pin.position);
+        let is_news = self.tell_standing(name, window, &result, standing);
         let series = self.series_mut(name);
-        let is_news = std::mem::replace(&mut series.slot_mut(window).told, standing) != standing;
-        if is_news {
-            series.tell(Entry { at, job, standing: Some(standing) });
-        }
+        series.slot_mut(window);
         if is_settled {
             series.settle(window);
         }
@@ -366,6 +369,7 @@ impl State {
                 || has_expired()
                 || (readings.is_empty()
                     && !result.pin.gaps.leaves_out_more_than(&Default::default())
+                    && !(result.pin.gaps.doubted_tables.is_some() && self.rules().has(Rule::OrderedRecovery))
                     && !could_be_final()))
     }
 }

@@ -9,7 +9,7 @@
 //! | `packed`, `shelf`, `series`, `volumes`, `objects`, `requests`, `effort` | Where jobs, each schedule's windows, outputs and revision numbers are kept |
 //! | `ranges`, `chains`, `forecasts`, `findings`, `staleness`, `conflicts`, `result_tables`, `bundles`, `pins`, `glance` | What a job reads, and whether that is still so |
 //! | `results`, `baselines`, `shares`, `yardsticks`, `reruns`, `backfills`, `troubles` | Which job is a window's result, and whether it can have another |
-//! | `changes` | Follows a change of input to the results that it reaches |
+//! | `changes`, `telling` | Follow a change of input to the results that it reaches, and tell of those in the feed |
 //! | `jobs`, `batches`, `queries`, `schedules`, `backdating`, `intake`, `lost_changes`, `lost_input`, `unconfirmed`, `recovery`, `restoring`, `state` | The commands |
 //! | `transplant` | Fits a backup's state to a new grid |
 
@@ -59,6 +59,7 @@ mod shelf;
 mod staleness;
 mod state;
 mod stored;
+mod telling;
 mod transplant;
 mod troubles;
 mod unconfirmed;

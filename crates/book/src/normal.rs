@@ -18,6 +18,8 @@ pub const PEAKS_MAX: usize = 8;
 /// So many results may wait for their examination and be read meanwhile.
 const UNEXAMINED_MAX: usize = 2 * BASELINE_WINDOWS;
 const EXAMINED_AT_ONCE_MAX: usize = 32;
+/// Of the feed's entries. After a restore, two for each result tell of no commit.
+const PASSED_AT_ONCE_MAX: usize = 1 << 16;
 /// How far back in the feed unexamined results are looked for. Before cluster version 4, examinations began there.
 const REEXAMINED_ENTRIES: usize = 700;
 
@@ -191,7 +193,9 @@ impl State {
             true => Normal { examined_to: 0, highest: None, ..outcome.clone() },
             false => Normal { has_forgotten: true, highest: None, ..outcome.clone() },
         };
-        let entries = outcome.examined_to..series.feed_entries.min(outcome.examined_to + EXAMINED_AT_ONCE_MAX);
+        let end = series.feed_entries.min(outcome.examined_to + PASSED_AT_ONCE_MAX);
+        let mut commits = series.feed.range(outcome.examined_to..end).filter(|(_, entry)| entry.standing.is_none());
+        let entries = outcome.examined_to..commits.nth(EXAMINED_AT_ONCE_MAX).map_or(end, |(index, _)| index);
         let new = Vec::from_iter(self.results_among(name, series, entries.clone(), &outcome));
         outcome.examined_to = entries.end;
         let new = new.into_iter().map(|job| Peak { job, rows: self.own_rows(&self.jobs.at(job)) });

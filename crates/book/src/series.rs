@@ -57,6 +57,9 @@ pub(crate) struct Series {
     /// The windows of which the feed may have yet to tell. From cluster version 4 on.
     #[n(15)]
     pub unreviewed: Option<Runs>,
+    /// Of earlier windows, the feed has yet to tell whether their tables are confirmed. From cluster version 4 on.
+    #[n(16)]
+    pub retells_before: Option<Window>,
 }
 
 /// One window of a schedule.
@@ -70,7 +73,7 @@ pub(crate) struct Slot {
     /// The last of its results that lacked nothing.
     #[n(2)]
     pub last_final: Option<Position>,
-    /// What the feed last said of its result.
+    /// What the feed last said of its result, unconfirmed tables aside.
     #[n(3)]
     pub told: Standing,
     /// The highest revision that may have committed in entries that a forced recovery gave up.
@@ -88,6 +91,9 @@ pub(crate) struct Slot {
     /// Those of all earlier windows, if they were known at its first result. From cluster version 3 on.
     #[n(8)]
     pub peaks: Option<Vec<crate::Peak>>,
+    /// While the feed calls it outdated only for an unconfirmed table, what it had said. From cluster version 4 on.
+    #[n(9)]
+    pub told_before_doubt: Option<Standing>,
 }
 
 pub(crate) type HeldSlot = Held<Window, Slot>;
@@ -143,6 +149,9 @@ pub(crate) struct Entry {
     /// `None` for its commit.
     #[n(2)]
     pub standing: Option<Standing>,
+    /// See [`crate::Change::is_of_confirmation`].
+    #[n(3)]
+    pub is_of_confirmation: Option<bool>,
 }
 
 impl From<SincePin> for Standing {

@@ -38,8 +38,7 @@ impl State {
     }
 
     pub(crate) fn as_told(&self, job: &Job, since: SincePin) -> SincePin {
-        let is_from_before = job.pin.gaps.doubted_tables.is_none();
-        SincePin { is_outdated: since.is_outdated || (is_from_before && self.reads_unconfirmed(job)), ..since }
+        SincePin { is_outdated: since.is_outdated || self.awaits_confirmation(job), ..since }
     }
 
     /// Whether a job with the same query, that left the same out, would now read something else. A roll-up would not until

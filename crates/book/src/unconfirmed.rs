@@ -42,7 +42,7 @@ impl State {
         self.tables_behind(tables).into_iter().filter(|table| unconfirmed.contains_key(table)).collect()
     }
 
-    fn tables_behind<'a>(&self, tables: impl IntoIterator<Item = &'a String>) -> BTreeSet<String> {
+    pub(crate) fn tables_behind<'a>(&self, tables: impl IntoIterator<Item = &'a String>) -> BTreeSet<String> {
         let (mut ahead, mut seen) = (Vec::from_iter(tables.into_iter().cloned()), BTreeSet::new());
         while let Some(table) = ahead.pop() {
             let series = schedule_behind(&table).and_then(|name| self.series.get(name));
@@ -58,9 +58,9 @@ impl State {
         Some(&self.unconfirmed_behind(tables) | &self.doubted_lookups(tables, extent)).filter(|it| !it.is_empty())
     }
 
-    /// Whether what the job read may not be what its windows had last.
-    pub fn reads_unconfirmed(&self, job: &Job) -> bool {
-        !self.unconfirmed_behind(job.pin.tables.keys()).is_empty()
+    /// Whether what the job read may not be what its windows had last, and it does not say so itself.
+    pub(crate) fn awaits_confirmation(&self, job: &Job) -> bool {
+        job.pin.gaps.doubted_tables.is_none() && !self.unconfirmed_behind(job.pin.tables.keys()).is_empty()
     }
 
     /// Whether a lost history may have lifted the schedule's limit on what it keeps. One whose tables have gone waits for
@@ -102,6 +102,7 @@ impl State {
             let new = Unconfirmed { since: self.position, ..Unconfirmed::default() };
             self.unconfirmed.get_or_insert_default().entry(table.to_owned()).or_insert(new);
             self.plans_changed_at = self.position;
+            self.begin_retelling(&[table.to_owned()].into());
         }
     }
 
@@ -142,16 +143,18 @@ impl State {
     }
 
     fn confirm_tables<'a>(&mut self, tables: impl IntoIterator<Item = &'a String>, unix_ms: i64) {
-        let mut was_any_unconfirmed = false;
+        let mut confirmed = BTreeSet::new();
         for table in tables {
-            was_any_unconfirmed |= self.unconfirmed.as_mut().and_then(|it| it.remove(table)).is_some();
+            confirmed.extend(self.unconfirmed.as_mut().and_then(|it| it.remove_entry(table)).map(|it| it.0));
             if self.doubted_lookup_names().any(|it| it == table) {
                 self.confirm_lookup(table, unix_ms);
             }
         }
         self.unconfirmed.take_if(|it| it.is_empty());
-        if was_any_unconfirmed {
+        if !confirmed.is_empty() {
             self.reconsider_provisional_results(|_| true);
+            self.begin_retelling(&confirmed);
+            self.resume_retelling();
         }
     }
 

@@ -239,6 +239,8 @@ impl Input {
                 (holds, may_hold_unseen) = (true, may_hold_unseen || is_short);
             }
         }
+        // A log that has lost a job's history may take any file for one that it read.
+        holds &= reading.read.totals.rows > 0 || !self.rules.has(Rule::OrderedRecovery);
         let former: Content = windows.iter().filter_map(|&window| data.former_content(reading.table, window)).sum();
         let had_same_content = former != Content::default() && former.digest == reading.read.digest;
         let has_same_content = content.digest == reading.read.digest && !may_hold_unseen;

@@ -134,8 +134,8 @@ fn a_partial_receipt_ends_an_operators_word_that_a_window_is_refilled() {
     assert_eq!(failures([130_048_482, 130_032_195]), [None; 2]);
 }
 
-/// Its flawed file was dismissed, and has come again.
+/// Its only file was written off in a lost history, and has since been read otherwise.
 #[test]
-fn known_issue_after_a_recovery_a_result_can_be_called_void_though_it_has_the_right_rows() {
-    assert_eq!(failures([92_004_933]), [Some(Kind::Withdrawn)]);
+fn a_result_of_no_rows_holds_no_withdrawn_file() {
+    assert_eq!(failures([92_004_933]), [None]);
 }

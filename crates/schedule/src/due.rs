@@ -560,7 +560,8 @@ fn lacks_other_things(
     let was_refused = |node, name| pinned.refused_files.iter().any(|it| (it.node, &it.name) == (node, name));
     let is_back = |node: NodeId| !now.missing_boxes.contains(&node) && !stays_missing(node);
     let is_new = |node: NodeId| !pinned.missing_boxes.contains(&node);
-    now.refused_files.iter().any(|file| !was_refused(file.node, &file.name))
+    (pinned.doubted_tables.is_some() && now.doubted_tables.is_none())
+        || now.refused_files.iter().any(|file| !was_refused(file.node, &file.name))
         || shortfalls(pinned).any(|(_, it)| it.via.is_some_and(is_back))
         || shortfalls(now).any(|(_, it)| it.awaited_files > 0 && it.via.is_some_and(is_new))
         || (pinned.is_cut() && !pinned.leaves_out_files() && pinned.missing_boxes.iter().copied().any(is_back))

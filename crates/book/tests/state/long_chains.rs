@@ -88,6 +88,25 @@ fn reviews_that_were_put_off_tell_what_they_would_have_told_at_once() {
 }
 
 #[test]
+fn no_entry_tells_of_all_results_that_are_unconfirmed_or_confirmed() {
+    let most = |windows| {
+        let mut state = history(windows, 20);
+        state.begin_epoch(1);
+        let confirm = Command::Restore(RestoreStep::Confirm(Confirmation::All, Default::default()));
+        let each = [(Command::Review, Standing::Outdated), (confirm, Standing::Current)].map(|(command, standing)| {
+            let efforts = efforts(&mut state, command);
+            for name in CHAIN {
+                assert_eq!(Vec::from_iter(told(&state, name).into_values()), vec![Some(standing); windows as usize]);
+            }
+            efforts.into_iter().max().unwrap()
+        });
+        each[0].max(each[1])
+    };
+    let [short, long] = [2_000, 4_000].map(most);
+    assert!(long * 10 <= short * 13, "{short} and {long}");
+}
+
+#[test]
 fn a_ladder_of_schedules_is_walked_by_its_rungs_and_not_by_its_paths() {
     let cost = |rungs: usize, rules| {
         let mut state = after([load(nth(0))].into_iter().chain(vouched(nth(1), 1)));

@@ -147,6 +147,9 @@ pub struct Change {
     pub cursor: Option<String>,
     /// The window had a result before this one.
     pub is_revision: Option<bool>,
+    /// It only tells that a table is unconfirmed after a restore or a forced recovery, or has been confirmed. Left out if false.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub of_confirmation: bool,
 }
 
 /// Ends the error for the rows of a result that may yet come back with its disks.
@@ -168,7 +171,7 @@ pub struct ResultRows {
 pub enum ChangeKind {
     /// The window has a new result.
     Committed,
-    /// The window's input is no longer what its result read.
+    /// The window's input is no longer what its result read, or a table of it is unconfirmed.
     Outdated,
     /// The result is known to be wrong, as when it holds a withdrawn file.
     Void,

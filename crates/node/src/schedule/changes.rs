@@ -55,7 +55,7 @@ impl Node {
 }
 
 fn view(
-    Change { job_id, window, is_provisional, committed_unix_ms, standing, cursor, is_revision }: Change,
+    Change { job_id, window, is_provisional, committed_unix_ms, standing, cursor, is_revision, is_of_confirmation }: Change,
 ) -> api::Change {
     let kind = match standing {
         None => api::ChangeKind::Committed,
@@ -72,5 +72,6 @@ fn view(
         committed_unix_ms,
         cursor: cursor.map(|it| it.to_string()),
         is_revision,
+        of_confirmation: is_of_confirmation == Some(true),
     }
 }

@@ -26,7 +26,7 @@ pub struct Delivery {
 /// A result that has expired has no rows to give, which must not empty the copy.
 pub enum Rows {
     Replace(Bytes),
-    MarkProvisional,
+    Mark { is_provisional: bool },
     Keep,
 }
 
@@ -43,7 +43,11 @@ impl Delivery {
                 anyhow::ensure!(is_written_off || client.get::<Job>("/v1/job", &query).await?.output_expired, OLD_BOX);
                 let was_missed =
                     change.kind == ChangeKind::Committed && change.is_revision == Some(true) && !is_from_start;
-                if mark || was_missed { Rows::MarkProvisional } else { Rows::Keep }
+                // What has outlived its schedule's `--keep` goes as soon as its tables are confirmed.
+                match mark || was_missed || change.of_confirmation {
+                    true => Rows::Mark { is_provisional: mark || was_missed || is_written_off || change.provisional },
+                    false => Rows::Keep,
+                }
             }
             parquet => Rows::Replace(parquet?),
         };

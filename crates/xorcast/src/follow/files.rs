@@ -48,7 +48,9 @@ impl<T: Files> Sink for T {
         let name = file_name(delivery.window);
         let parquet = match &delivery.rows {
             Rows::Replace(parquet) => Some(parquet.clone()),
-            Rows::MarkProvisional => self.get(&name).await?.map(|it| marked(&it)).transpose()?,
+            &Rows::Mark { is_provisional } => {
+                self.get(&name).await?.map(|it| marked(&it, is_provisional)).transpose()?
+            }
             Rows::Keep => None,
         };
         let cursor = (CURSOR_FILE, Bytes::from(to.to_owned()));
@@ -63,13 +65,13 @@ impl<T: Files> Sink for T {
 }
 
 /// The column after `provisional` is the missing share, which is then unknown.
-fn marked(parquet: &Bytes) -> Result<Bytes> {
+fn marked(parquet: &Bytes, is_provisional: bool) -> Result<Bytes> {
     let reader = reader(parquet)?;
     let place = reader.schema().index_of(PROVISIONAL)?;
     let (mut writer, mut file) = (ParquetWriter::new(reader.schema())?, Vec::new());
     for batch in reader.build()? {
         let (schema, mut columns, rows) = batch?.into_parts();
-        columns[place] = Arc::new(BooleanArray::from(vec![true; rows]));
+        columns[place] = Arc::new(BooleanArray::from(vec![is_provisional; rows]));
         columns[place + 1..].iter_mut().for_each(|it| *it = new_null_array(it.data_type(), rows));
         file.extend(writer.write(&RecordBatch::try_new(schema, columns)?)?);
     }

@@ -175,7 +175,7 @@ async fn catch_up(client: &Client, args: &Args, sink: &mut dyn Sink, delivered: 
 /// Each window's last change after the cursor, in the feed's order.
 async fn news(client: &Client, args: &Args, cursor: Option<String>) -> Result<Vec<Change>> {
     let mut query = ChangesQuery { schedule: args.name.clone(), cursor, wait_ms: 0 };
-    let (mut last, mut places) = (BTreeMap::new(), 0_u64..);
+    let (mut last, mut places) = (BTreeMap::<String, (Change, u64, bool)>::new(), 0_u64..);
     loop {
         query.wait_ms = if args.once || !last.is_empty() { 0 } else { FEED_WAIT_MS };
         let Changes { changes, cursor } = match client.wait_for("/v1/changes", &query).await {
@@ -188,11 +188,21 @@ async fn news(client: &Client, args: &Args, cursor: Option<String>) -> Result<Ve
             page => page?,
         };
         if changes.is_empty() {
-            return Ok(last.into_values().sorted_by_key(|(_, place)| *place).map(|(change, _)| change).collect());
+            return Ok(last.into_values().sorted_by_key(|it| it.1).map(|(change, ..)| change).collect());
         }
         // A receiver would take the same rows for another alert.
-        let wanted = changes.into_iter().filter(|it| it.kind != ChangeKind::Outdated || args.webhook.is_none());
-        last.extend(wanted.zip(&mut places).map(|it| (it.0.window.clone(), it)));
+        let is_wanted =
+            |it: &Change| args.webhook.is_none() || (it.kind != ChangeKind::Outdated && !it.of_confirmation);
+        for (mut change, place) in changes.into_iter().filter(is_wanted).zip(&mut places) {
+            let earlier = last.get(&change.window);
+            let has_commit = change.kind == ChangeKind::Committed || earlier.is_some_and(|it| it.2);
+            // The copy has no mark to take back, and may not have that result.
+            if change.of_confirmation && change.kind == ChangeKind::Current && earlier.is_some() {
+                change.of_confirmation = false;
+                change.kind = if has_commit { ChangeKind::Committed } else { ChangeKind::Current };
+            }
+            last.insert(change.window.clone(), (change, place, has_commit));
+        }
         query.cursor = Some(cursor);
     }
 }

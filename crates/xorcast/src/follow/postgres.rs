@@ -219,8 +219,8 @@ impl Locked<'_> {
         let own = "WHERE window_start = $1::timestamptz";
         let reader = match &delivery.rows {
             Rows::Replace(parquet) => reader(parquet)?,
-            Rows::MarkProvisional if self.exists(table).await? => {
-                let mark = format!("UPDATE {table} SET {PROVISIONAL} = true {own}");
+            Rows::Mark { is_provisional } if self.exists(table).await? => {
+                let mark = format!("UPDATE {table} SET {PROVISIONAL} = {is_provisional} {own}");
                 return Ok(self.transaction.execute(&mark, &[&start]).await.map(drop)?);
             }
             // A cursor does not count without its table.

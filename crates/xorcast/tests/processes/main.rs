@@ -41,5 +41,6 @@ mod stored_formats;
 mod stored_formats_0_6;
 mod stored_formats_0_7;
 mod stored_zones;
+mod unconfirmed_copies;
 mod upgrade;
 mod warnings;

@@ -165,10 +165,86 @@ fn a_query_that_fails_is_not_run_again_and_again_after_a_result_with_a_doubted_l
     assert_eq!(log.start(NOW_UNIX_MS), None);
 }
 
+/// What a schedule's feed has said since the first commit, and whether that was only of a confirmation.
+fn told(log: &mut Log, name: &str) -> Vec<(Standing, bool)> {
+    log.apply(Command::Review);
+    let feed = log.0.changes(name, Default::default(), 99).unwrap().unwrap().changes;
+    feed.iter().filter_map(|it| Some((it.standing?, it.is_of_confirmation.is_some()))).collect()
+}
+
 #[test]
-fn known_issue_the_feed_does_not_tell_that_a_result_over_an_unconfirmed_table_is_outdated() {
-    let log = recovered(with_roll_up());
-    assert!(log.0.results("s", Some(nth(1)), true, 1)[0].since_pin.is_outdated);
-    let feed = log.0.changes("s", Default::default(), 99).unwrap().unwrap().changes;
-    assert!(!feed.is_empty() && feed.iter().all(|it| it.standing.is_none()));
+fn the_feed_calls_a_result_outdated_until_the_last_table_behind_it_is_confirmed() {
+    for mut log in [recovered(with_roll_up()), with_roll_up().restored(Rules::default())] {
+        for table in [OTHER, "names", LOAD] {
+            assert_eq!(["s", "up"].map(|it| told(&mut log, it)), [[(Standing::Outdated, true)]; 2], "before {table}");
+            assert!(log.0.outdated_results("s").revisions.is_empty(), "it has had no late input");
+            log.confirm(Confirmation::Table(table.into()));
+        }
+        for name in ["s", "up"] {
+            assert_eq!(told(&mut log, name), [(Standing::Outdated, true), (Standing::Current, true)]);
+        }
+        assert_eq!(log.start(NOW_UNIX_MS), None);
+    }
+}
+
+#[test]
+fn a_confirmation_makes_no_result_current_that_late_input_has_outdated_meanwhile() {
+    let mut log = recovered(joining());
+    log.apply(Command::Review);
+    log.push_from(0, LOAD, 1, 7);
+    log.confirm(Confirmation::All);
+    assert_eq!(told(&mut log, "s"), [(Standing::Outdated, true), (Standing::Outdated, false)]);
+}
+
+#[test]
+fn a_result_whose_late_file_is_withdrawn_is_current_only_at_the_confirmation() {
+    let mut log = joining();
+    log.push_from(0, LOAD, 1, 7);
+    let mut log = recovered(log);
+    log.withdraw_late_file();
+    assert_eq!(told(&mut log, "s").last(), Some(&(Standing::Outdated, false)));
+    log.confirm(Confirmation::All);
+    assert_eq!(told(&mut log, "s").last(), Some(&(Standing::Current, false)));
+}
+
+#[test]
+fn a_job_that_commits_across_a_recovery_is_told_as_outdated() {
+    let mut log = Log::new(1, &[]);
+    log.set("s", &[LOAD], 1, 900, 0);
+    let job = log.start(NOW_UNIX_MS).unwrap();
+    let mut log = recovered(log);
+    log.apply(Command::Review);
+    log.commit(job);
+    assert_eq!(told(&mut log, "s"), [(Standing::Outdated, true)]);
+}
+
+#[test]
+fn a_window_that_still_lacks_a_source_runs_again_after_the_confirmation() {
+    for is_running in [false, true] {
+        let mut log = recovered(joining());
+        log.push(LOAD, 2);
+        let job = log.start(NOW_UNIX_MS).unwrap();
+        if !is_running {
+            log.commit(job.clone());
+        }
+        log.confirm(Confirmation::All);
+        log.commit(job);
+        log.catch_up(NOW_UNIX_MS + 60_000);
+        let Job { revision, pin, .. } = log.result("s");
+        assert_eq!((revision, pin.gaps.doubted_tables, pin.gaps.shortfalls.len()), (2, None, 1));
+    }
+}
+
+#[test]
+fn a_roll_up_that_runs_across_the_confirmation_runs_again_though_it_still_lacks_a_result() {
+    let mut log = recovered(joining());
+    log.set("up", &["results.s"], 0, 1800, 0);
+    let job = log.start(NOW_UNIX_MS).unwrap();
+    log.set("s", &[LOAD, "names"], 0, 900, 0);
+    log.confirm(Confirmation::All);
+    log.commit(job);
+    // The recent windows are looked at whether or not they have settled.
+    assert_eq!(log.0.unsettled_windows(log.0.schedule("up").unwrap(), nth(2)).count(), 1);
+    log.catch_up(NOW_UNIX_MS + 60_000);
+    assert!(log.result("up").is_provisional() && log.result("up").pin.gaps.doubted_tables.is_none());
 }
