@@ -249,7 +249,7 @@ impl State {
     }
 
     /// By schedule, the runs of windows whose jobs may have read these of a table.
-    fn readers_of(&self, table: &str, windows: &BTreeSet<Window>) -> Vec<(String, Vec<Range<Window>>)> {
+    pub(crate) fn readers_of(&self, table: &str, windows: &BTreeSet<Window>) -> Vec<(String, Vec<Range<Window>>)> {
         let runs = |series: &Series| {
             let each = windows.iter().map(|&window| series.readers(window..window_after(window, 1)));
             each.coalesce(|a, b| if b.start <= a.end { Ok(a.start..b.end) } else { Err((a, b)) }).collect()

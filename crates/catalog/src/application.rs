@@ -22,6 +22,7 @@ const KEEPER_WAIT_MAX: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Hooks {
     hand_in: Mutex<HandIn>,
+    first_words: crate::outdated_results::FirstWords,
     pub amnesia: std::sync::Arc<crate::amnesia::Amnesia>,
 }
 
@@ -46,11 +47,12 @@ impl Application for Hooks {
         Ok(Box::new(Legacy(replica.unwrap_or_default())))
     }
 
-    /// Has boxes hold the command's caution, if it has one.
+    /// Has boxes hold the command's caution, if it has one, and word of the results that it has outdated.
     async fn before_answer(&self, leadership: &Leadership, command: &[u8], verdict: &[u8]) -> Result<(), NoAnswer> {
         let (Ok(command), Ok(Ok(_))) = (entry::decode(command), cbor::decode::<Verdict>(verdict)) else {
             return Ok(());
         };
+        self.first_words.have_noted(leadership, &command).await;
         let (caution, missed) = leadership.state(|Machine(state, _)| state.with_files(|it| it.caution_after(&command)));
         // The command has just had these files brought back, so this is a retry that comes minutes late.
         let Some(caution) = missed.is_empty().then_some(caution).ok_or(NoAnswer::TimedOut)? else { return Ok(()) };

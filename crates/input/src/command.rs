@@ -209,6 +209,17 @@ impl Command {
         }
     }
 
+    /// The table and the windows for which it brings files.
+    pub fn filled_windows(&self) -> Option<(&str, BTreeSet<Window>)> {
+        let Self::Intake { table, intake } = self else { return None };
+        let files = match intake.unwrapped() {
+            Intake::Deliver(delivery) => std::slice::from_ref(delivery),
+            Intake::Load { files, .. } => files,
+            _ => return None,
+        };
+        Some((table, files.iter().flat_map(|it| &it.parts).map(|(window, _)| *window).collect()))
+    }
+
     pub fn opens_a_spool(&self) -> bool {
         matches!(self, Self::Intake { intake: Intake::OpenSpool { .. }, .. })
     }

@@ -106,6 +106,46 @@ fn no_entry_tells_of_all_results_that_are_unconfirmed_or_confirmed() {
     assert!(long * 10 <= short * 13, "{short} and {long}");
 }
 
+/// The windows of `load` that are outdated after a recovery has gone back to `state`, and an operator has confirmed blindly.
+fn outdated_after_recovery(mut state: State, words: impl IntoIterator<Item = OutdatedResults>) -> usize {
+    for caution in words.into_iter().map(Caution::from) {
+        let recall = RecoveryChange::Recall { key: Digest::of(&cbor::encode(&caution)), caution };
+        apply(&mut state, [recall.handed_in(1, Rules::default())]);
+    }
+    efforts(&mut state, Command::Restore(RestoreStep::Confirm(Confirmation::All, Default::default())));
+    let is_outdated = |&it: &Window| state.since_pin(&state.result("load", it).unwrap()).is_outdated;
+    state.windows_run("load").filter(is_outdated).count()
+}
+
+#[test]
+fn a_recovery_keeps_any_number_of_results_outdated_and_goes_by_the_last_word_on_each() {
+    const WINDOWS: i64 = 4_100;
+    let state = history(WINDOWS, 0);
+    let mut lost = state.clone();
+    efforts(&mut lost, correction(WINDOWS));
+    let (first, mut noted) = (lost.news_of_outdated_results("load", &Default::default()), OutdatedResults::default());
+    assert_eq!(outdated_after_recovery(state.clone(), first.clone()), WINDOWS as usize);
+
+    first.iter().for_each(|it| _ = noted.take_in(it.clone()));
+    run(&mut lost, "load", nth(7));
+    let second = lost.news_of_outdated_results("load", &noted);
+    assert_eq!(second.len(), 1, "only its page is sent again");
+    for words in [[first.clone(), second.clone()], [second, first]] {
+        assert_eq!(outdated_after_recovery(state.clone(), words.concat()), WINDOWS as usize - 1);
+    }
+}
+
+#[test]
+fn known_issue_boxes_hear_only_later_of_some_results_that_one_file_outdates_by_the_thousand() {
+    const WINDOWS: i64 = 2_000;
+    let state = history(WINDOWS, 0);
+    let mut lost = state.clone();
+    apply(&mut lost, [correction(WINDOWS)]);
+    let pages = lost.pages_reached_by(&correction(WINDOWS)).into_iter();
+    let outdated = outdated_after_recovery(state, pages.filter_map(|it| lost.page_of_outdated_results(it, None)));
+    assert!((1..WINDOWS as usize).contains(&outdated), "{outdated}");
+}
+
 #[test]
 fn a_ladder_of_schedules_is_walked_by_its_rungs_and_not_by_its_paths() {
     let cost = |rungs: usize, rules| {

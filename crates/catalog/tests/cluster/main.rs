@@ -7,6 +7,7 @@ mod forcing;
 mod gathering;
 mod harness;
 mod identity;
+mod late_files;
 mod lead;
 mod recovery;
 mod sealing;

@@ -290,7 +290,9 @@ fn without_a_late_file() -> (Log, [Command; 2], Log) {
 
 impl Log {
     fn outdated_results(&self) -> [Command; 2] {
-        ["s", "up"].map(|name| recalling(self.0.outdated_results(name).into()))
+        let page = self.0.pages_reached_by(&pushing(0, LOAD, 1, 7)).remove(0).1;
+        let of = |name: &str| self.0.page_of_outdated_results((name.into(), page.clone()), None).unwrap();
+        ["s", "up"].map(|name| recalling(of(name).into()))
     }
 
     fn withdraw_late_file(&mut self) {

@@ -177,7 +177,7 @@ fn the_feed_calls_a_result_outdated_until_the_last_table_behind_it_is_confirmed(
     for mut log in [recovered(with_roll_up()), with_roll_up().restored(Rules::default())] {
         for table in [OTHER, "names", LOAD] {
             assert_eq!(["s", "up"].map(|it| told(&mut log, it)), [[(Standing::Outdated, true)]; 2], "before {table}");
-            assert!(log.0.outdated_results("s").revisions.is_empty(), "it has had no late input");
+            assert!(log.0.news_of_outdated_results("s", &Default::default()).is_empty(), "it has had no late input");
             log.confirm(Confirmation::Table(table.into()));
         }
         for name in ["s", "up"] {
