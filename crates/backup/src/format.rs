@@ -21,6 +21,7 @@ use crate::{Error, Result, Store};
 
 const MAGIC: &[u8] = b"xorcast backup 1\n";
 pub(crate) const POINTS: &str = "points";
+const WITH_INPUT: &str = "-with-input";
 pub(crate) const LATEST: &str = "latest";
 
 /// A grid as it is now.
@@ -114,6 +115,17 @@ pub(crate) fn object_file(digest: Digest) -> String {
 
 pub(crate) fn is_object_file(name: &str) -> bool {
     name.starts_with("objects/")
+}
+
+pub(crate) fn point_name(unix_ms: i64, position: u64, has_input: bool) -> String {
+    let time = chrono::DateTime::from_timestamp_millis(unix_ms).unwrap_or_default();
+    format!("{}-{position}{}", time.format("%Y%m%dT%H%M%SZ"), if has_input { WITH_INPUT } else { "" })
+}
+
+/// From a [`point_name`]. `None` for any other file, such as one that is being written.
+pub(crate) fn position_of(point: &str) -> Option<u64> {
+    let (time, position) = point.trim_end_matches(WITH_INPUT).split_once('-')?;
+    position.parse().ok().filter(|_| time.bytes().all(|it| it.is_ascii_alphanumeric()))
 }
 
 pub(crate) fn point_file(name: &str) -> String {

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chrono::DateTime;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use xorcast_book::State;
@@ -10,14 +9,13 @@ use xorcast_input::Manifest;
 use xorcast_model::{Digest, Grid, NodeId, Object, ObjectId};
 
 use crate::contents::{Item, REQUESTS_AT_ONCE_MAX, describe, in_batches, items, read_manifest};
-use crate::format::{LATEST, POINTS, Point, object_file, point_file};
+use crate::format::{LATEST, POINTS, Point, object_file, point_file, point_name, position_of};
 use crate::{Content, Error, Remote, Result, Store, seal};
 
 /// An object that is still listed, and could not be read in so many passes, is taken to be out of reach.
 const TRIES_MAX: u32 = 3;
 /// Each pass takes a fraction of the time of the one before, unless the grid drops input faster than it can be copied.
 const PASSES_MAX: usize = 20;
-const WITH_INPUT: &str = "-with-input";
 const NAMED_MAX: usize = 5;
 /// Their files are in memory. They are of a few windows, and so of all segments.
 const MANIFESTS_AT_ONCE_MAX: usize = 256;
@@ -88,9 +86,7 @@ pub async fn take(store: &impl Store, remote: &impl Remote, options: TakeOptions
                  Try again when their boxes are back, or do without them by --accept-loss"
             )));
         }
-        let time = DateTime::from_timestamp_millis(snapshot.terms.unix_ms).unwrap_or_default();
-        let kind = if options.with_input { WITH_INPUT } else { "" };
-        let name = format!("{}-{}{kind}", time.format("%Y%m%dT%H%M%SZ"), state.position());
+        let name = point_name(snapshot.terms.unix_ms, state.position(), options.with_input);
         let point = Point { name: name.clone(), snapshot, has_input: options.with_input, lost: digests };
         store.put(&point_file(&name), seal(&point)).await?;
         name_latest(store, &name, &earlier_points).await?;
@@ -110,12 +106,6 @@ async fn name_latest(store: &impl Store, own: &str, earlier_points: &BTreeSet<St
         store.put(LATEST, format!("{name}\n").into()).await?;
         written = last;
     }
-}
-
-/// `None` for any other file, such as one that is being written.
-fn position_of(point: &str) -> Option<u64> {
-    let (time, position) = point.trim_end_matches(WITH_INPUT).split_once('-')?;
-    position.parse().ok().filter(|_| time.bytes().all(|it| it.is_ascii_alphanumeric()))
 }
 
 impl<S: Store, R: Remote> Copier<'_, S, R> {

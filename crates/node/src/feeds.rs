@@ -39,7 +39,7 @@ impl Node {
         let (table, grid) = (self.table(table).await?, self.link.grid());
         let before = due_before(self.grid_unix_ms().await?, table.window_s);
         let doubt = |it: &Doubt| api::FileInDoubt { name: it.name.clone(), sha256: it.sha256.to_string() };
-        let away = BTreeSet::from_iter(grid.nodes().filter(|&id| !self.link.is_up(id)));
+        let up = BTreeSet::from_iter(grid.nodes().filter(|&id| self.link.is_up(id)));
         let view = |feed: Feed| {
             let gap = |(window, shortfall): &(Window, Shortfall)| api::Gap {
                 from: window.to_string(),
@@ -52,7 +52,7 @@ impl Node {
                 files_in_doubt: shortfall.doubts.iter().map(doubt).collect(),
                 withdrawn_load: shortfall.withdrawn_load.as_ref().map(|it| it.name.clone()),
                 is_box_away: (shortfall.lacks_receipt || shortfall.awaited_files > 0)
-                    && shortfall.via.is_some_and(|it| away.contains(&it)),
+                    && shortfall.via.is_some_and(|it| !up.contains(&it)),
             };
             let own = api::Feed {
                 node: feed.via.map(|it| grid.name(it)).unwrap_or_default(),

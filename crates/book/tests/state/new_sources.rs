@@ -1,6 +1,7 @@
 //! What a source owes of the time before it was heard of.
 
 use xorcast_book::*;
+use xorcast_input::Rules;
 use xorcast_model::*;
 
 use crate::commands::*;
@@ -68,9 +69,10 @@ fn it_owes_a_window_that_was_not_final_yet_though_a_later_one_was() {
     assert_eq!(finals(&mut state), [false, true, false]);
 }
 
-#[test]
-fn nor_does_it_owe_those_that_became_final_in_a_batch() {
+/// The first two of three windows became final in a batch, by these rules.
+fn finals_after_a_batch(rules: Rules) -> [bool; 3] {
     let mut state = after((0..3).flat_map(|index| vouched(nth(index), index as u64)).chain([load(nth(0))]));
+    state.set_rules(rules);
     let finished = |window| {
         let (windows, schedule) = ([window].into(), Some("load".into()));
         let submission = Submission { windows, schedule, ..submission(&scheduled_id("load", window, 1)) };
@@ -80,6 +82,36 @@ fn nor_does_it_owe_those_that_became_final_in_a_batch() {
     let (jobs, members) = ([0, 1].map(nth).map(finished).into(), [0, 1].map(|it| (nth(it), 1)).into());
     let volume = Volume { id: 0, schedule: "load".into(), members, weight: 0, objects: vec![object(1 << 20)] };
     let batch = Command::CommitBatch(state.batch(state.position(), volume, jobs, 0));
-    apply(&mut state, [batch, intake(Intake::StartFeeding { source: newcomer(), by: Stamp::default() })]);
-    assert_eq!(finals(&mut state), [true, true, false]);
+    apply(&mut state, [batch]);
+    state.set_rules(Rules::default());
+    apply(&mut state, [intake(Intake::StartFeeding { source: newcomer(), by: Stamp::default() })]);
+    finals(&mut state)
+}
+
+#[test]
+fn nor_does_it_owe_those_that_became_final_in_a_batch() {
+    assert_eq!(finals_after_a_batch(Rules::default()), [true, true, false]);
+}
+
+#[test]
+fn known_issue_it_owes_those_that_became_final_in_a_batch_before_the_upgrade_from_0_8_0() {
+    assert_eq!(finals_after_a_batch(Rules::V3), [false; 3]);
+}
+
+#[test]
+fn known_issue_a_source_owes_history_that_is_loaded_after_it_came() {
+    let mut state = after(vouched(nth(5), 5).into_iter().chain([load(nth(0))]));
+    let files = vec![delivery("@load", vec![(nth(1), file(1, 1))])];
+    apply(&mut state, [intake(Intake::Load { files, by: Stamp::default() })]);
+    assert!(run(&mut state, "load", nth(1)).pin.gaps.missing_boxes.contains(&BOX));
+}
+
+#[test]
+fn known_issue_a_box_that_never_answered_owes_every_window_until_it_is_stopped() {
+    let mut state = after([load(nth(0))]);
+    let roll = RecoveryChange::CallTheRoll { key: Digest::default(), grid: [NodeId(1)].into() };
+    apply(&mut state, [Command::Recovery(roll)].into_iter().chain(vouched(nth(900), 1)));
+    assert!(run(&mut state, "load", nth(900)).is_provisional());
+    apply(&mut state, [intake(Intake::StopFeeding { whom: Whom::Box(NodeId(1)), by: Stamp::default() })]);
+    assert!(!run(&mut state, "load", nth(900)).is_provisional());
 }

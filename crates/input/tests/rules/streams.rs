@@ -236,6 +236,14 @@ fn a_restore_leaves_a_window_that_only_a_fast_meter_had_reached_to_declare_lost(
 }
 
 #[test]
+fn known_issue_such_a_window_is_not_whole_without_that_word_though_all_its_rows_come_again() {
+    let mut state = restored_with_a_fast_meter([]);
+    let again = Delivery { word: Some(word(Hold::Rows, 1_710, 9_000)), ..spooled(SOURCE, 1, &[WINDOW, NEXT, nth(9)]) };
+    apply(&mut state, [deliver(again)]);
+    assert_eq!(obstacle(&state, NEXT), Some(Unvouched::Untrusted));
+}
+
+#[test]
 fn but_it_expires_one_that_had_any_other_file() {
     assert!(restored_with_a_fast_meter([push(NEXT, file(0, 7))]).window(TABLE, NEXT).is_expired);
 }

@@ -81,7 +81,7 @@ pub struct Gap {
     /// The name of a loaded file that was withdrawn, and whose place no other has taken.
     #[serde(default)]
     pub withdrawn_load: Option<String>,
-    /// It waits for a box that is down or cut off, and ends by itself when that is back.
+    /// It waits for a box that is down, cut off or no longer in the grid, and ends by itself if that comes back.
     #[serde(default)]
     pub is_box_away: bool,
 }

@@ -109,3 +109,15 @@ fn a_result_can_run_again_though_a_recovery_has_lost_the_version_that_is_replace
     log.catch_up(2 * NOW_UNIX_MS);
     assert!(log.is_final("s", 3) && log.result("s").pin.versions["names"] == present(&log));
 }
+
+#[test]
+fn known_issue_a_window_needs_its_receipts_again_if_a_recovery_loses_its_rerun_for_a_switch() {
+    let mut log = joining();
+    log.catch_up(NOW_UNIX_MS);
+    log.apply(load(2));
+    log.apply(backdating(&log, nth(3)));
+    let started = Vec::from_iter(Log(log.0.clone()).start(NOW_UNIX_MS));
+    log.apply(RecoveryChange::Restore { committed: Vec::new(), started }.handed_in(1, Rules::default()));
+    log.apply(Command::Restore(RestoreStep::Confirm(Confirmation::All, Stamp::default())));
+    assert!(log.start(2 * NOW_UNIX_MS).is_none() && !log.is_final("s", 3));
+}

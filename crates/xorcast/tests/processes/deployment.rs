@@ -4,6 +4,7 @@ mod changes;
 mod drains;
 mod equal_files;
 mod returns;
+mod revoked_feeders;
 mod settings;
 mod streams;
 
