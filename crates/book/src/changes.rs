@@ -363,13 +363,14 @@ impl State {
             self.rules().has(Rule::JudgedResults)
                 && self.gaps_in(&tables, &result.windows, result.pin.range.as_ref(), true).is_empty()
         };
+        let was_in_doubt = result.pin.gaps.doubted_tables.is_some() && self.rules().has(Rule::OrderedRecovery);
         slot.jobs.last().is_some_and(|&(_, last)| last == result.pin.position)
             && slot.backfilled_at < Some(result.pin.position)
             && (!result.is_provisional()
                 || has_expired()
                 || (readings.is_empty()
                     && !result.pin.gaps.leaves_out_more_than(&Default::default())
-                    && !(result.pin.gaps.doubted_tables.is_some() && self.rules().has(Rule::OrderedRecovery))
+                    && !was_in_doubt
                     && !could_be_final()))
     }
 }

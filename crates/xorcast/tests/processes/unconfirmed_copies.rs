@@ -40,7 +40,7 @@ fn a_copy_is_provisional_until_the_confirmation_even_if_its_result_then_expires(
     }
     site.ok("confirm --cluster c --all");
     assert!(!is_provisional_in(&site, "prompt"));
-    site.ok(&format!("{set} c --keep 1h"));
+    site.ok(&format!("{set} c --keep 3600"));
     let fetch = format!("schedule result --cluster c --name s --window {WINDOW} --output out.csv");
     eventually("it has expired", || !site.command(&fetch).output().unwrap().status.success());
     assert!(!is_provisional_in(&site, "late"));
