@@ -49,7 +49,7 @@ fn an_outdated_result_whose_window_was_refilled_short_is_named() {
 #[test]
 fn known_issue_a_result_can_be_called_outdated_though_it_has_all_rows() {
     assert_eq!(failures([74_028_711, 74_038_371, 74_062_943, 74_083_217, 74_090_466]), [Some(Kind::Current); 5]);
-    assert_eq!(failures([74_094_286]), [Some(Kind::Withdrawn)]);
+    assert_eq!(failures([74_094_286, 140_028_846, 140_030_950]), [Some(Kind::Current); 3]);
 }
 
 #[test]
