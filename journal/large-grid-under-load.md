@@ -61,3 +61,11 @@ Other guests took up to 45% of a machine in the last row, whose largest box had 
 
 It does. At e1d34b8c the push took 28 s, and all 40 clients had the right answer after 38 to 68 s, with one leader. The next job, with the leader killed and 13 other faults, took 39 s. The largest box had 387 MiB.
 That job began 115 s after the clients, so 47 s after the last had ended. The one that failed began within seconds of the last, but its segments were still full two minutes later.
+
+## The questions for the last code
+
+Since those runs, a late file waits for a box to keep word of it, a client tries a box's disk, and a late box is taken in without waiting for the reruns' share. Each could cost more with 2,000 boxes than one machine shows.
+
+7. Where does a window's time go now, with the leader struck and with segments starved?
+8. Does a storm on field links still give its results in time? The last one ran before waits ended by motion.
+9. Do the push and the job by hand still take under a minute, with one leader?
