@@ -8,6 +8,9 @@
 
 **Fix.** A write-off first takes its turn in the log, by an entry that names only the table and the segment. A request whose position is older than the last such entry does nothing. The steps then go by that entry's position.
 
-**Test.** `a_copy_of_an_answered_write_off_takes_no_file_that_is_out_of_reach_when_it_wakes` in `crates/node/tests/node/upkeep/losses.rs`.
+That alone failed: a second tester showed that the command's own hedged copies each ask for a position, half a second into the first one's work. A mark at the end would still miss a copy that asks just before the answer arrives.
+So once it has its answer, the command sends one more write-off, of no window. A stale copy of that is harmless.
 
-**Cost.** One entry for each request. A repeat through another box has to ask for a new position. It needs cluster version 4.
+**Test.** `a_copy_of_an_answered_write_off_takes_no_file_that_is_out_of_reach_when_it_wakes` in `crates/node/tests/node/upkeep/losses.rs`, and `a_copy_of_a_write_off_that_was_hedged_while_it_ran_does_nothing_afterwards` in `processes/api.rs`.
+
+**Cost.** One entry for each request, and one more request for each table. A repeat through another box has to ask for a new position. It needs cluster version 4.

@@ -351,6 +351,9 @@ async fn write_off(client: &Client, table: Option<String>, request: WriteOff) ->
             }
         }
         print(format_args!("{}: wrote off {files} files with {rows} rows, in {windows} windows", request.table))?;
+        // A hedged copy may have a later position than the one that was answered. This has no window, and ends their turn.
+        let last = WriteOff { window: None, before: Some("0001-01-01T00:00Z".into()), accept_loss: false, ..request };
+        client.post::<WrittenOff>("/v1/table/write-off", &last).await?;
     }
     ensure!(
         out_of_reach == 0,

@@ -111,6 +111,26 @@ fn a_copy_of_a_merge_that_a_box_gets_late_undoes_no_later_merge() {
     assert_eq!(site.sql("", "SELECT v FROM l WHERE k = 'x'"), "v\n8\n");
 }
 
+#[test]
+fn a_copy_of_a_write_off_that_was_hedged_while_it_ran_does_nothing_afterwards() {
+    let site = Site::with_small_table();
+    let sent = String::from_utf8(sent_by(&site, "table write-off --table t --segment 0 --accept-loss").concat());
+    let (sent, header) = (sent.unwrap(), "xorcast-position: ");
+    let first = sent.lines().filter_map(|it| it.strip_prefix(header)?.parse::<u64>().ok()).min().unwrap();
+    let body = json!({ "table": "t", "segment": 0, "accept_loss": true }).to_string();
+    let mut late = TcpStream::connect(address_of_first_box(&site)).unwrap();
+    let (token, length, after_its_beginning) = (site.read("c/admin.token"), body.len(), first + 1);
+    write!(
+        late,
+        "POST /v1/table/write-off HTTP/1.1\r\nconnection: close\r\nauthorization: Bearer {}\r\n{header}{after_its_beginning}\r\n\
+         content-type: application/json\r\ncontent-length: {length}\r\n\r\n{body}",
+        token.trim()
+    )
+    .unwrap();
+    let answer = std::io::read_to_string(late).unwrap();
+    assert!(answer.contains("came in between"), "{answer}");
+}
+
 #[tokio::test]
 async fn tokens_decide_who_may_read_and_who_may_change() {
     let site = Site::with_small_table();
