@@ -13,4 +13,4 @@
 **Cost.** Every 2 s the leader sends three echoes, and gives each of four pools an empty piece of work. Each read takes a lock twice.
 
 **Left.** In `xorcast-sim main-job --segments 3 --boxes 8 --files 3 --patience 60 --hang brief`, the old leader stood 9 ms after its hand-over and won, so the result took 22 s. With the planning or scheduling threads hung it took 9.
-A leader whose link fails abstains for 6 s, and an unfit one should too. That is not built, and has no test.
+That [was mended later](unfit-leader-wins-again.md).

@@ -45,7 +45,7 @@ pub struct Context {
     pub(crate) standing: Mutex<Standing>,
     /// Tells `cold_start` that this box would win an election, if it were cleared to stand.
     pub(crate) clearance_wanted: Notify,
-    /// When a leader last told this box not to stand, since their uplink may be failing.
+    /// When a leader last told this box not to stand, since their uplink may be failing, or it handed over as unfit.
     pub(crate) abstained_at: Mutex<Option<Instant>>,
     /// It has stepped down for that, and not yet made way for another.
     pub(crate) has_lost_quorum: Mutex<bool>,

@@ -251,6 +251,10 @@ async fn offer(
         // 0.7.0 cannot show how it would do, so it is the last resort.
         if answer == Ok(true) || answer == Err(NoAnswer::Malformed) && turn >= others.len() {
             tracing::warn!(%successor, "{fault}, so it hands over the lead");
+            // It has the longest log and waits for nobody, so it would stand at once, and win.
+            if matches!(fault, Fault::Unfit(_)) {
+                *context.abstained_at.lock() = Some(Instant::now());
+            }
             voter.hand_over(successor).await;
             return Outcome::Offered { was_answered };
         }

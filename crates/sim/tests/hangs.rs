@@ -52,3 +52,10 @@ fn known_issue_a_hung_pool_can_cost_a_short_deadline() {
 fn a_window_has_its_result_in_time_whatever_hangs_on_the_leader() {
     assert_eq!(failures(GRID, &[""], each_hang()), [""; 0]);
 }
+
+#[test]
+fn a_leader_that_hangs_does_not_win_the_election_after_its_hand_over() {
+    let options = "--segments 3 --boxes 8 --files 3 --patience 60 --hang brief";
+    let (outcome, figures) = run_main_job(&MainJob::from_options(options), 0);
+    assert!(outcome.violation.is_none() && figures.terms == 2, "{figures}");
+}

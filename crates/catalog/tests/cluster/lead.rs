@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -176,6 +177,30 @@ async fn a_leader_that_fails_at_its_work_hands_over_until_most_voters_have_faile
         wait(1).await;
     }
     assert_eq!(leaders.len(), usize::from(SMALL.s) + 1, "{leaders:?}");
+}
+
+/// Release 0.8.0 cannot read the request to examine itself, whose number is 27.
+#[tokio::test(start_paused = true)]
+async fn voters_that_cannot_examine_themselves_neither_unseat_a_leader_nor_get_the_lead() {
+    for (older, terms) in [(1, 1), (usize::from(SMALL.s) * 2, 0)] {
+        let cluster = SMALL.up(0).await;
+        let (leader, refusals) = (cluster.leader(), Arc::new(AtomicUsize::new(0)));
+        let older = cluster.with_role(Role::Follower)[..older].to_vec();
+        for &node in &older {
+            cluster.network.intercept(node, |service, handler| {
+                let refusals = refusals.clone();
+                Arc::new(move |from, request| {
+                    let head = request.strip_suffix(&[0x81, 0x18, 27]).filter(|_| service == Service(16));
+                    let unknown = head.map(|head| [head, &[0x81, 0x18, 0xff]].concat().into());
+                    refusals.fetch_add(unknown.is_some().into(), Relaxed);
+                    handler(from, unknown.unwrap_or(request))
+                })
+            });
+        }
+        cluster.running[&leader].lead().await.note_failure();
+        assert_eq!(cluster.succession(|it| it == leader).await.terms, terms);
+        assert!(refusals.load(Relaxed) >= older.len() && !older.contains(&cluster.leader()));
+    }
 }
 
 #[tokio::test(start_paused = true)]
