@@ -14,6 +14,7 @@ mod notes;
 mod older;
 mod packer;
 mod receipt;
+mod sending;
 mod store;
 mod unlisted;
 
@@ -64,6 +65,7 @@ pub struct Turns {
     files: Semaphore,
     history: Semaphore,
     parsing: Arc<Mutex<()>>,
+    sending: sending::Sending,
     old_packed_files: older::OldPackedByTable,
     unlisted: unlisted::Unlisted,
 }
@@ -74,6 +76,7 @@ impl Default for Turns {
             files: Semaphore::new(FILES_AT_ONCE_MAX),
             history: Semaphore::new(1),
             parsing: Arc::default(),
+            sending: Default::default(),
             old_packed_files: Default::default(),
             unlisted: Default::default(),
         }

@@ -180,6 +180,8 @@ impl Ingester {
     ) -> Result<Vec<(Window, Object)>> {
         let &(window, _) = filled.last().expect("a packer sends nothing empty");
         let blobs = Vec::from_iter(filled.iter().flat_map(|(_, blobs)| blobs.clone()));
+        let bytes = blobs.iter().map(Blob::len).sum();
+        let _turn = self.turns.sending.turn_for(bytes, self.scratch.budget().limit_bytes()).await;
         let chunks = self.cpu.brief(move || blobs.iter().map(Blob::read_all).collect::<std::io::Result<_>>()).await?;
         let open_ms = window.close_unix_ms(table.window_s).saturating_sub(self.host.unix_ms()).max(0);
         let fresh = Freshness { topic: topic(&table.name, window), open_for: Duration::from_millis(open_ms as u64) };

@@ -3,6 +3,7 @@
 mod archive;
 mod backfills;
 mod backups;
+mod bursts;
 mod changes;
 mod far_shards;
 mod late_listings;
