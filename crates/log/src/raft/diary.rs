@@ -7,11 +7,15 @@ use bytes::Bytes;
 
 use crate::{Application, Context, LeaderId, Leadership, NoAnswer, Outcome, StateMachine, Unversioned};
 
+/// Stands for a bug in an application.
+pub const FATAL_COMMAND: &[u8] = b"a command that no voter can apply";
+
 #[derive(Default)]
 pub struct Diary(Vec<u8>);
 
 impl StateMachine for Diary {
     fn apply(&mut self, command: &[u8]) -> io::Result<Outcome> {
+        assert_ne!(command, FATAL_COMMAND);
         self.0.extend_from_slice(command);
         let verdict = Bytes::from(self.0.clone());
         Ok(Outcome { memo: Some(verdict.clone()), verdict })

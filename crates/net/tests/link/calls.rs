@@ -165,3 +165,19 @@ async fn known_issue_requests_that_are_being_served_have_no_limit_in_bytes() {
         () = sleep_ms(60_000) => assert_eq!(runs.load(Relaxed) * 3, 144, "MiB, where 112 may be on their way in"),
     }
 }
+
+/// Many readers of one keeper.
+#[tokio::test(start_paused = true)]
+async fn known_issue_unsent_replies_have_no_limit_in_bytes() {
+    let (rig, runs) = (Rig::new(1, 13).await, Arc::new(AtomicU32::new(0)));
+    let (counted, part) = (runs.clone(), noise(16 << 20));
+    rig.links[0].serve(OWN, move |_, _| {
+        counted.fetch_add(1, Relaxed);
+        std::future::ready(part.clone())
+    });
+    let reads = rig.links[1..].iter().flat_map(|it| [it; 4]).map(|it| it.call(NodeId(0), OWN, Class::Output, noise(9)));
+    tokio::select! {
+        _ = futures::future::select_all(reads) => panic!("no reply is sent so soon"),
+        () = sleep_ms(500) => assert_eq!(runs.load(Relaxed) * 16, 768, "MiB"),
+    }
+}

@@ -169,6 +169,21 @@ async fn a_schedule_keeps_its_deadline_while_a_higher_one_waits_for_a_busy_box()
     assert!(started_after_close_ms(&site.job(0, "", 20).await) >= 29_000);
 }
 
+#[tokio::test(start_paused = true)]
+async fn known_issue_a_query_is_suspended_while_the_first_schedule_waits_for_a_busy_box() {
+    let site = Site::small().await;
+    site.schedule(0).await;
+    site.deliver(0..5, -1).await;
+    site.deliver(0..4, 0).await;
+    let _storing = site.nodes[4].vault.hold_puts();
+    site.until_after_close(1_000).await;
+    let windows = vec![window(-1).to_string()];
+    let request = Submit { job_id: "query".into(), sql: "sort t".into(), windows, ..Submit::default() };
+    site.nodes[1].submit("analyst", request).await.unwrap();
+    let ended_ms = site.ended("query", 60).await.ended_unix_ms.unwrap() - CLOSE_UNIX_MS;
+    assert!(ended_ms >= 25_000, "{ended_ms}");
+}
+
 /// On real threads, since simulated work has no queues.
 #[tokio::test]
 async fn no_request_of_a_client_takes_the_first_schedules_threads() {

@@ -67,6 +67,19 @@ impl Cluster {
         self.nodes[0].catalog.files("t".into(), WINDOW, None, 99, soon()).await
     }
 
+    /// Of segment 2's.
+    async fn kill_keepers_of_a_manifest(&mut self) -> Vec<usize> {
+        let lost = self.manifests().await.into_iter().find(|it| it.segment() == SegmentId(2)).unwrap().stored.object;
+        let keepers = Vec::from_iter(lost.placement.keepers.iter().map(|it| usize::from(it.node.0)));
+        // Only the leader, which sealed it, and the steward have its bytes in memory.
+        let others = Vec::from_iter([self.leader(), 16].into_iter().filter(|it| !keepers.contains(it)));
+        keepers.iter().chain(&others).for_each(|&node| self.kill(node));
+        for node in others {
+            self.restart(node).await;
+        }
+        keepers
+    }
+
     /// Boxes keep the manifests that they have seen in memory.
     async fn restart_all(&mut self) {
         for node in 0..self.nodes.len() {
@@ -127,17 +140,20 @@ async fn a_segment_repairs_its_sealed_files_by_itself_and_sweeps_them_only_once_
 }
 
 #[tokio::test(start_paused = true)]
+async fn known_issue_no_file_of_a_window_is_listed_while_the_keepers_of_one_manifest_are_away() {
+    let mut cluster = Cluster::sealed().await;
+    let keepers = cluster.kill_keepers_of_a_manifest().await;
+    sleep(MINUTE / 2).await;
+    let asker = &cluster.nodes[(0..18).find(|it| !keepers.contains(it)).unwrap()];
+    let error = asker.catalog.files("t".into(), WINDOW, None, 99, soon()).await.unwrap_err().to_string();
+    assert!(error.contains("the list of segment 2's files"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_manifest_whose_keepers_are_away_fails_reads_and_one_that_is_lost_is_given_up() {
     for is_wiped in [false, true] {
         let mut cluster = Cluster::sealed().await;
-        let lost = cluster.manifests().await.into_iter().find(|it| it.segment() == SegmentId(2)).unwrap().stored.object;
-        let keepers = Vec::from_iter(lost.placement.keepers.iter().map(|it| usize::from(it.node.0)));
-        // Only the leader, which sealed it, and the steward have its bytes in memory.
-        let others = Vec::from_iter([cluster.leader(), 16].into_iter().filter(|it| !keepers.contains(it)));
-        keepers.iter().chain(&others).for_each(|&node| cluster.kill(node));
-        for node in others {
-            cluster.restart(node).await;
-        }
+        let keepers = cluster.kill_keepers_of_a_manifest().await;
         for &node in keepers.iter().filter(|_| is_wiped) {
             cluster.reimage(node).await;
         }
