@@ -31,6 +31,18 @@ pub struct ListedFile {
 /// Each file's set-aside rows, under its first part in a job's windows.
 pub type SetAsideByFile = BTreeMap<ListedFile, u64>;
 
+/// Of files that have been stored again, each earlier listing with the position at which it stopped counting.
+pub type EarlierListings = BTreeMap<ListedFile, Vec<(ListedFile, Position)>>;
+
+/// The files of a window, but for those that are plain.
+#[derive(Default)]
+pub struct ListedFiles {
+    pub files: Vec<(ListedFile, Vec<Object>)>,
+    pub earlier: EarlierListings,
+    /// Those that have plain files.
+    pub plain_segments: BTreeSet<SegmentId>,
+}
+
 #[derive(Clone, Copy)]
 pub struct LeftOut<'a> {
     pub segments: &'a BTreeSet<SegmentId>,
@@ -99,6 +111,13 @@ impl TableData {
         left_out.files().filter(|file| windows.contains(&file.window) && !self.was_removed(file))
     }
 
+    /// A pushed file's twins are other files.
+    fn earlier_listings(&self, file: &FileFacts, part: &Part) -> Vec<(ListedFile, Position)> {
+        let is_same = |it: &Part| it.window == part.window && (part.head.is_by_time || it.head.name == part.head.name);
+        let earlier = file.parts().filter(|it| is_same(it) && it.head.withdrawn_at.is_none());
+        earlier.filter_map(|it| self.expiries.end_of(&it).map(|end| (ListedFile::of(&it, file.blake3), end))).collect()
+    }
+
     fn was_removed(&self, file: &ListedFile) -> bool {
         let mut removals = self.losses.get(&file.window).into_iter().flat_map(|it| it.removals.keys());
         removals.any(|it| file.is_meant_by(file.window, it))
@@ -134,30 +153,30 @@ impl Files<'_> {
 
     /// Those with rows that a job would read now, each with its objects.
     pub fn listed_files(&self, table: &str, window: Window) -> Vec<(ListedFile, Vec<Object>)> {
-        self.listed_files_unless(table, window, |_, _| false).0
+        self.listed_files_unless(table, window, |_, _| false).files
     }
 
-    /// The same without the files of which every whole object `is_plain`. Of those it gives only the segments.
+    /// The same without the files of which every whole object `is_plain`.
     pub fn listed_files_unless(
         &self,
         table: &str,
         window: Window,
         is_plain: impl Fn(SegmentId, &Object) -> bool,
-    ) -> (Vec<(ListedFile, Vec<Object>)>, BTreeSet<SegmentId>) {
-        let (Some(data), mut listed, mut segments) = (self.data(table), Vec::new(), BTreeSet::new()) else {
-            return Default::default();
-        };
+    ) -> ListedFiles {
+        let (Some(data), mut listed) = (self.data(table), ListedFiles::default()) else { return Default::default() };
         for id in data.blocks_in([window], |_| true) {
             for file in data.shelf.files(id).iter() {
                 for part in file.live_parts(&data.expiries).filter(|part| part.window == window && part.rows > 0) {
                     if part.wholes().map(|it| is_plain(part.head.segment, it)).min() == Some(true) {
-                        segments.insert(part.head.segment);
-                    } else {
-                        listed.push((ListedFile::of(&part, file.blake3), part.file(file.blake3).objects));
+                        listed.plain_segments.insert(part.head.segment);
+                        continue;
                     }
+                    let (own, earlier) = (ListedFile::of(&part, file.blake3), data.earlier_listings(file, &part));
+                    listed.earlier.extend((!earlier.is_empty()).then(|| (own.clone(), earlier)));
+                    listed.files.push((own, part.file(file.blake3).objects));
                 }
             }
         }
-        (listed, segments)
+        listed
     }
 }

@@ -83,7 +83,7 @@ pub use first_reading::FirstReading;
 pub use input::{Input, Touched};
 pub use intake::{Delivered, Delivery, Folder, Intake, Rejection, Route};
 pub use label::Label;
-pub use left_out::{LeftOut, ListedFile, SetAsideByFile};
+pub use left_out::{EarlierListings, LeftOut, ListedFile, ListedFiles, SetAsideByFile};
 pub use live::{NamedFile, Withdrawals};
 pub use load::{LOAD_PARTS_MAX, too_large};
 pub use lookup::LookupVersion;

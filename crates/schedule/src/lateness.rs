@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use xorcast_catalog::input::SetAsideByFile;
-use xorcast_catalog::{Gaps, Job, Manifests, Position, RankedSchedule, Rule, State, schedule_behind};
+use xorcast_catalog::{Gaps, Job, ListedFiles, Manifests, Position, RankedSchedule, Rule, State, schedule_behind};
 use xorcast_model::{Digest, Moment, Window};
 
 use crate::cutoff::{Access, Alarm, Reach};
@@ -64,7 +64,7 @@ impl Verdicts {
             let mut alike = BTreeMap::<_, Vec<_>>::new();
             // Nearly all files are sound, and those are not copied.
             let mut hindered = BTreeSet::new();
-            let ((files, sound), missed, least) = loop {
+            let (ListedFiles { files, earlier, plain_segments }, missed, least) = loop {
                 let is_sound =
                     |segment, object: &_| !hindered.contains(&segment) && self.reach.is_plainly_sound(object);
                 // A job fetches the others if it can, and then the next verdict has them.
@@ -76,24 +76,27 @@ impl Verdicts {
                     let own = least.entry(manifest.segment()).or_default();
                     *own = self.reach.access([&manifest.stored.object]).max(*own);
                 }
-                let more = Vec::from_iter(files.1.iter().filter(|it| least.get(it) > Some(&Access::Sound)).copied());
+                let more = files.plain_segments.iter().filter(|it| least.get(it) > Some(&Access::Sound));
+                let more = Vec::from_iter(more.copied());
                 if more.is_empty() {
                     break (files, missed, least);
                 }
                 hindered.extend(more);
             };
-            alike.extend(sound.into_iter().map(|segment| ((segment, Access::Sound), Vec::new())));
+            alike.extend(plain_segments.into_iter().map(|segment| ((segment, Access::Sound), Vec::new())));
             alike.extend(least.iter().map(|(&segment, &access)| ((segment, access), Vec::new())));
             for (file, objects) in files {
                 let access = self.reach.access(&objects).max(least.get(&file.segment).copied().unwrap_or_default());
                 alike.entry((file.segment, access)).or_default().extend((access != Access::Sound).then_some(file));
             }
+            let earlier = Arc::new(earlier);
             let portion = |((segment, access), files): (_, Vec<_>)| Portion {
                 table: table.into(),
                 part: Part::Files(segment, files.into()),
                 access,
                 has_rows: true,
                 has_unlisted: least.get(&segment) == Some(&access),
+                earlier: earlier.clone(),
             };
             (alike.into_iter().map(portion).collect(), missed.iter().map(|it| it.stored.digest).collect())
         })
@@ -108,7 +111,14 @@ impl Verdicts {
                 let portion = |(read, job): (Window, Job)| {
                     let access = self.reach.access(job.stored_objects());
                     let (part, has_rows) = (Part::Result(read), read >= window);
-                    Portion { table: table.into(), part, access, has_rows, has_unlisted: false }
+                    Portion {
+                        table: table.into(),
+                        part,
+                        access,
+                        has_rows,
+                        has_unlisted: false,
+                        earlier: Arc::default(),
+                    }
                 };
                 (state.results_read(table, &[window].into(), range).map(portion).collect(), Vec::new())
             },

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use xorcast_catalog::{Gaps, Job, ListedFile};
+use xorcast_catalog::{EarlierListings, Gaps, Job, ListedFile};
 use xorcast_model::{SegmentId, Window};
 
 use crate::cutoff::Access;
@@ -21,6 +21,8 @@ pub(crate) struct Portion {
     pub has_rows: bool,
     /// It also stands for files of a manifest that could not be read.
     pub has_unlisted: bool,
+    /// A job may have read one of its files as it was listed then.
+    pub earlier: Arc<EarlierListings>,
 }
 
 #[derive(Clone)]
@@ -34,7 +36,12 @@ impl Portion {
     /// Whether a job reads none of it: it left it out, or it came after its pin.
     fn is_missing_from(&self, job: &Job) -> bool {
         let (gaps, left_out) = (&job.pin.gaps, job.pin.gaps.left_out_of(&self.table));
+        let was_read_earlier = |file| {
+            let mut earlier = self.earlier.get(file).into_iter().flatten();
+            earlier.any(|(it, end)| (it.added_at..*end).contains(&job.pin.position) && !left_out.has(it))
+        };
         match &self.part {
+            Part::Files(_, files) if files.iter().any(was_read_earlier) => false,
             Part::Files(segment, _) if gaps.left_out.contains(segment) => true,
             Part::Files(segment, files) => {
                 (!self.has_unlisted || left_out.files().any(|it| it.segment == *segment))

@@ -44,8 +44,8 @@ fn describe(Trouble { window, kind, .. }: &Trouble) -> String {
         TroubleKind::Sourceless(table, gap) => {
             let gap = gap.unwrap_or(*window);
             format!(
-                "no result is final, since table {table} has no source for window {gap}. Have its collectors send receipts, or load \
-                 that window. If nothing is missing, say so with `load --table {table} --from {gap} --to END`. If a load is lost, \
+                "no result is final, since table {table} has no source for window {gap}: no receipt and no load vouches for \
+                 it. Have its collectors send receipts, or load that window. If nothing is missing, say so with `load --table {table} --from {gap} --to END`. If a load is lost, \
                  run `table declare-lost --table {table} --source @load`, with the loads' source"
             )
         }
