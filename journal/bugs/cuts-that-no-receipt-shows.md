@@ -11,11 +11,10 @@
 
 **Cause.** Only a segment that was dark just then, and still had files, counted as cut off. Under `--forecasts` no table was looked at, so that weather would not pass for readings.
 
-**Fix.** One rule for every table, in `crates/node/src/warnings/cuts.rs`. It goes table by table, so a segment's weather says nothing of its readings. A segment that is poor or has just returned counts as one that owes. Written-off files still show that a segment feeds. Files that came after the job began no longer show that it has read a segment.
+**Fix.** One rule for every table, in `crates/node/src/warnings/cuts.rs`. It goes table by table, so a segment's weather says nothing of its readings. A segment that is poor or has just returned counts as one that owes, and so does any for a leader that has only just started. Written-off files still show that a segment feeds. Files that came after the job began no longer show that it has read a segment.
 
 **Test.** The four in `crates/xorcast/tests/processes/warnings/cuts.rs`. None has a segment that the leader has found poor.
 
-**Cost.** After a cut, or when a stream moves to another segment, a key that lacks more than usual is held for up to two windows. Each judgement walks up to 1,000 windows of each table.
+**Cost.** After a cut or the leader's start, or when a stream moves to another segment, a key that lacks more than usual is held for up to two windows. Each judgement walks up to 1,000 windows of each table.
 
 **Set aside.** To take every segment without files for cut off would hold keys for 1,000 windows after a stream has moved. To take a poor one for dark would hold them for as long as an uplink is thin.
-So a leader whose process has started since the cut ended does not know of it, and takes a site that stays silent for dead meters.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use xorcast_catalog::{Job, State, window_after};
 use xorcast_live::{feeding_segments, lacking_boxes};
 use xorcast_model::{Grid, NodeId, SegmentId, Window};
+use xorcast_warn::Terms;
 
 use crate::Node;
 
@@ -18,7 +19,7 @@ pub(super) struct Hearing {
     /// No box of these is up.
     dark: Segments,
     poor: Segments,
-    /// These were dark in the judged window or the one before, or since.
+    /// These may have been dark in the judged window or the one before, or since.
     returned: Segments,
 }
 
@@ -34,10 +35,17 @@ pub(super) struct Cuts<'a> {
 }
 
 impl Hearing {
-    pub fn of(node: &Node, window: Window, window_s: u32) -> Self {
-        let since_s = node.best_unix_ms() / 1000 - window.start_unix_s + i64::from(window_s);
+    pub fn of(node: &Node, window: Window, terms: &Terms) -> Self {
+        let (now_unix_ms, window_ms) = (node.best_unix_ms(), i64::from(terms.window_s) * 1000);
+        let since = |unix_ms: i64| Duration::from_millis((now_unix_ms - unix_ms).max(0) as u64);
+        let lately = since((window.start_unix_s * 1000).min(now_unix_ms) - window_ms);
+        let all = Segments::from_iter(node.link.grid().segments());
+        // A box that has started meanwhile cannot tell.
+        let returned = match node.lookout.started_at.elapsed() < lately.min(since(terms.defined_unix_ms)) {
+            true if all.len() > 1 => all,
+            _ => node.lookout.returned_segments(lately),
+        };
         let dark = node.dark_segments().into_iter().map(SegmentId).collect();
-        let returned = node.lookout.returned_segments(Duration::from_secs(since_s.max(window_s.into()) as u64));
         Self { dark, poor: node.lookout.poor_segments(), returned }
     }
 }

@@ -77,7 +77,7 @@ impl<'a> Inquiry<'a> {
             }
             (top, Some(lead)) => {
                 let (grid, terms, statements) = (self.node.link.grid(), terms.clone(), statements.clone());
-                let hearing = Hearing::of(self.node, finding.version.window, terms.window_s);
+                let hearing = Hearing::of(self.node, finding.version.window, &terms);
                 lead.study(move |state| pinned::draft((state, &grid, &hearing), &terms, &statements, top)).await?
             }
             (_, None) => return Err(Error::invalid("an island judges only live results")),

@@ -60,13 +60,16 @@ pub struct Lookout {
     absences: Mutex<Spells>,
     /// When this box last heard most voters again, after it had not.
     rejoined_at: Mutex<Option<Instant>>,
+    /// It knows of no absence before this.
+    pub started_at: Instant,
 }
 
 impl Lookout {
     pub fn new(link: Link, vault: Vault) -> Self {
         let (findings, alarms, complaints, witnesses, behind, unrest, absences, rejoined_at) = Default::default();
         older::answer_soundings(&link);
-        Self { link, vault, findings, alarms, complaints, witnesses, behind, unrest, absences, rejoined_at }
+        let started_at = Instant::now();
+        Self { link, vault, findings, alarms, complaints, witnesses, behind, unrest, absences, rejoined_at, started_at }
     }
 
     pub fn reach(&self, least_faults_max: usize) -> Reach {

@@ -83,6 +83,13 @@ fn a_segment_that_is_back_counts_as_cut_off_until_it_has_delivered() {
     sites.strike_far("rejoin");
     sites.stream(3, false);
     sites.room.expect(3, HELD);
+    // No box remembers the cut then.
+    let all = String::from_iter((0..9).map(|it| format!(" n00{it}")));
+    for fault in ["kill", "restart"] {
+        sites.room.site.ok(&format!("cluster fault --cluster c {fault}{all}"));
+    }
+    sites.stream(4, false);
+    sites.room.expect(4, HELD);
 }
 
 #[test]
