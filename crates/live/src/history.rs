@@ -37,6 +37,9 @@ pub struct Shelf {
     /// Why it is not kept.
     #[n(3)]
     pub obstacle: Option<String>,
+    /// Only 0.8.0 reads it. Unless it is early, that takes the listed windows to have every series that a table of forecasts had.
+    #[n(5)]
+    pub first_filled: Option<Window>,
     /// The windows that have rows, but too many to be listed.
     #[cbor(n(6), default)]
     pub too_large: BTreeSet<Window>,
@@ -148,6 +151,8 @@ pub(crate) fn list(state: &State, grid: &Grid, now_unix_s: i64) -> History {
     for (name, shelf) in &mut history {
         let source = schedule_behind(name).and_then(|name| all.iter().find(|it| it.name == name));
         shelf.table = state.input().table(name);
+        shelf.first_filled =
+            (shelf.table.is_some() && !state.rules().has(Rule::StatedAllClears)).then_some(Window::EARLIEST);
         shelf.horizon = shelf.table.as_ref().map(|Table { window_s, .. }| {
             let readers = chains.iter().filter(|it| it.schedule.tables.contains(name));
             let reach_s =
@@ -236,4 +241,46 @@ fn forecasts(
             "table {name:?} has no rows ahead of the clock. Beside results, a live one reads only lookup tables and forecasts"
         )),
     }
+}
+
+#[test]
+fn a_box_of_0_8_0_is_not_told_that_a_table_of_forecasts_had_no_earlier_series() {
+    use xorcast_catalog::{Command, Reach, Rules, Schedule, ScheduleChange, Stamp, Traits, input};
+    use xorcast_model::cbor;
+
+    #[derive(Decode)]
+    struct OldShelf(#[n(5)] Option<Window>);
+
+    let (mut state, columns) = (State::default(), vec!["n".to_owned()]);
+    for name in ["readings", "stations"] {
+        let traits = Traits { window_s: 900, ..Traits::default() };
+        let create =
+            input::Command::CreateTable { name: name.into(), definition: name.into(), traits, by: Stamp::default() };
+        state.apply(create.into()).unwrap();
+    }
+    for (name, tables) in [("load", &["readings"][..]), ("over", &["results.load", "stations"])] {
+        let tables = tables.iter().map(|&it| it.to_owned());
+        let results = tables.clone().filter(|it| schedule_behind(it).is_some()).map(|it| (it, columns.clone()));
+        let schedule = Schedule {
+            sql: "q".into(),
+            tables: tables.collect(),
+            format: Default::default(),
+            options: Default::default(),
+            from: Window { start_unix_s: 0 },
+            window_s: 900,
+            grace_ms: 0,
+            coverage: None,
+            deadline_ms: None,
+            keep_s: None,
+            alert: None,
+        };
+        let (reach, columns) = (Reach { results: results.collect(), ..Reach::default() }, columns.clone());
+        let set =
+            ScheduleChange::Set { name: name.into(), schedule, priority: None, reach, columns, by: Stamp::default() };
+        state.apply(Command::Schedules(set)).unwrap();
+    }
+    state.set_rules(Rules::V3);
+    let shelf = &list(&state, &Grid::uniform(2, 2), 900_000)["stations"];
+    let OldShelf(first_filled) = cbor::decode(&cbor::encode(shelf)).unwrap();
+    assert!(first_filled.is_some_and(|it| it.start_unix_s < 900_000 - shelf.span_s));
 }
