@@ -32,7 +32,7 @@ These were weighed on paper, or against the model in `crates/warn/tests/levels`.
 A leader may be paused between its read and its write.
 
 - **Alertmanager** takes the last word for a set of labels. So the result that raised a warning is a label, and a late all-clear can end only the warning that the log has already ended.
-  It also forgets what has ended. A sender therefore remembers what it saw there, and takes a warning that has gone for one that a better-informed box has cleared, unless Alertmanager has restarted.
+  It also forgets what has ended. A sender therefore remembers what it saw there. [During a cut](bugs/late-farewell-ends-a-warning.md) it leaves a warning that has gone to the other side, unless Alertmanager has restarted.
 - **A broker** ends a connection when another comes with its client ID. All boxes use one ID and connect anew for each visit, which makes a visit atomic for nothing.
 
 ## Wrong guesses

@@ -117,6 +117,7 @@ impl Sender {
 
     /// The next visit, unless there is nothing to do, and whether the receiver is known to have all.
     pub fn plan(&mut self, view: &View, is_check_due: bool) -> (Option<Scope>, bool) {
+        self.recollection.note_cut(view);
         // A full board sheds its all-clears, which must be sent all the same.
         let is_open = |it: &Standing| it.gist.since.is_some() || !it.written.is_empty();
         self.topics.retain(|topic, it| view.board.levels.contains_key(topic) || is_open(it));

@@ -304,3 +304,32 @@ fn known_issue_an_alertmanager_that_restarts_during_a_cut_gets_a_warning_that_th
     receiver.visit(&grid, &mut of_grid);
     assert_eq!(receiver.firing(&key), 1);
 }
+
+#[test]
+fn known_issue_an_island_within_a_segment_and_the_grid_take_turns_over_a_warning() {
+    let (mut receiver, key) = (Receiver::default(), topic(KEYS[0]));
+    let (mut grid, mut of_grid) = (judge_at(Place::default(), 1, [Load::Over; 3]), Sender::default());
+    receiver.visit(&grid, &mut of_grid);
+    let mut island = Judge::new(&grid.0.board, 1, island_of(SegmentId(2)));
+    island.look(3, Some(finding(3, 0, [Load::Fine; 3])));
+    grid.look(3, Some(finding(3, 1, [Load::Short; 3])));
+    for _ in 0..2 {
+        receiver.visit(&island, &mut Sender::default());
+        receiver.visit(&grid, &mut of_grid);
+    }
+    assert_eq!((receiver.firing(&key), receiver.raised[&key]), (1, 3));
+}
+
+#[test]
+fn known_issue_a_warning_that_is_ended_by_hand_at_alertmanager_during_a_cut_comes_back_only_after_it() {
+    let (mut receiver, key) = (Receiver::default(), topic(KEYS[0]));
+    let (mut grid, mut sender) = (judge_at(without(SegmentId(2)), 1, [Load::Over; 3]), Sender::default());
+    receiver.visit(&grid, &mut sender);
+    receiver.held.clear();
+    for (index, place, firing) in [(2, without(SegmentId(2)), 0), (3, Place::default(), 1)] {
+        grid.0.place = place;
+        grid.look(index, Some(finding(index, 1, [Load::Short; 3])));
+        receiver.visit(&grid, &mut sender);
+        assert_eq!(receiver.firing(&key), firing);
+    }
+}

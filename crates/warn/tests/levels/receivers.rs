@@ -114,3 +114,51 @@ fn a_warning_that_an_island_raised_is_taken_up_from_a_receiver_unless_a_segment_
         assert_eq!(keys_on(&strays), [is_taken; 3]);
     }
 }
+
+#[test]
+fn a_farewell_that_comes_after_its_heirs_first_visit_loses_no_warning_even_during_a_cut() {
+    for place in [Place::default(), without(SegmentId(2))] {
+        let (mut judge, mut receiver) = (judge_at(place, 1, [Load::Over; 3]), Receiver::default());
+        receiver.visit(&judge, &mut Sender::new("former".into()));
+        judge.look(2, Some(finding(2, 1, [Load::Short; 3])));
+        let (farewell, mut heir) = (receiver.read(&Scope::All).farewell(&judge.0.board, false), Sender::default());
+        receiver.visit(&judge, &mut heir);
+        judge.0.board.note(&receiver.advice(&judge, &mut heir).told);
+        receiver.take(&farewell);
+        receiver.visit(&judge, &mut heir);
+        assert_eq!(KEYS.map(|key| receiver.firing(&topic(key))), [1; 3]);
+    }
+}
+
+#[test]
+fn a_list_from_before_a_restart_loses_no_warning_even_during_a_cut() {
+    let (judge, mut sender) = (judge_at(without(SegmentId(2)), 1, [Load::Over; 3]), Sender::default());
+    let mut receiver = Receiver::default();
+    receiver.visit(&judge, &mut sender);
+    receiver.life += 1;
+    receiver.visit(&judge, &mut sender);
+    receiver.held.clear();
+    receiver.visit(&judge, &mut sender);
+    assert_eq!(KEYS.map(|key| receiver.firing(&topic(key))), [1; 3]);
+}
+
+#[test]
+fn a_warning_that_has_gone_is_sent_again_once_every_island_can_have_handed_in_its_all_clears() {
+    let (mut judge, mut sender) = (judge_at(Place::default(), 1, [Load::Over; 3]), Sender::default());
+    let mut receiver = Receiver::default();
+    receiver.visit(&judge, &mut sender);
+    let mut after = |index, place, is_reached: bool| {
+        judge.0.place = place;
+        judge.look(index, Some(finding(index, 1, [Load::Short; 3])));
+        receiver.held.clear();
+        match is_reached {
+            true => _ = receiver.visit(&judge, &mut sender),
+            false => _ = sender.plan(&judge.0, true),
+        }
+        receiver.firing(&topic(KEYS[0]))
+    };
+    assert_eq!(after(3, Place::default(), true), 1, "there was no island");
+    after(5, without(SegmentId(2)), false);
+    assert_eq!(after(5, Place::default(), true), 0, "the cut has just ended");
+    assert_eq!(after(7, Place::default(), true), 1);
+}
