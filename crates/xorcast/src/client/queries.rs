@@ -15,16 +15,26 @@ use super::{ANSWER_WAIT_MAX, Client, HEDGE_DELAY, Miss, ONE_BOX_WAIT_MAX, PATIEN
 use crate::cluster::NodeState;
 
 const SMALL_QUERY_WAIT_MAX: Duration = Duration::from_secs(5);
-const QUERY: Waits = Waits { ready: ONE_BOX_WAIT_MAX, answer: Duration::from_secs(900), retries: PATIENCE };
+const QUERY: Waits =
+    Waits { ready: ONE_BOX_WAIT_MAX, answer: Duration::from_secs(900), lengthenings: 0, retries: PATIENCE };
 const LONG_POLL: Waits = Waits { answer: Duration::from_secs(40), ..QUERY };
-const DOWNLOAD: Waits =
-    Waits { ready: Duration::from_secs(1), answer: Duration::from_secs(60), retries: Duration::from_secs(240) };
+/// A box begins its answer only when it has fetched all. The first wait is short all the same, as that box may be stuck.
+const DOWNLOAD: Waits = Waits {
+    ready: Duration::from_secs(1),
+    answer: Duration::from_secs(60),
+    lengthenings: 3,
+    retries: Duration::from_secs(240),
+};
+/// The next box begins from nothing, so few large steps waste the least.
+const LENGTHENING: u32 = 8;
 
 struct Waits {
     /// For the first box to say that it is ready. It grows, since a handshake over a long round trip takes longer.
     ready: Duration,
     /// For an answer's start.
     answer: Duration,
+    /// So often the next box gets longer, if that was not enough. Such a try is no failure.
+    lengthenings: u32,
     /// From the first failure on.
     retries: Duration,
 }
@@ -84,12 +94,17 @@ impl Client {
     ) -> Result<T, Error> {
         let mut give_up = None;
         loop {
-            let node = self.nodes.lock()[0].clone();
+            let (node, began) = (self.nodes.lock()[0].clone(), Instant::now());
             let ask = async {
                 send(self.request(&node, Method::GET, "/ready").timeout(waits.ready)).await?;
                 read(send_within(waits.answer, build(&node)).await?).await
             };
-            match self.unless_silent(&node, ask).await {
+            let outcome = self.unless_silent(&node, ask).await;
+            if began.elapsed() >= waits.answer && waits.lengthenings > 0 {
+                (waits.answer, waits.lengthenings, give_up) =
+                    (waits.answer * LENGTHENING, waits.lengthenings - 1, None);
+            }
+            match outcome {
                 Err(error)
                     if error.kind == ErrorKind::Unavailable
                         && Instant::now() < *give_up.get_or_insert(Instant::now() + waits.retries) =>
@@ -102,6 +117,41 @@ impl Client {
                 }
                 outcome => return outcome,
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::Router;
+    use axum::routing::get;
+    use futures::{StreamExt, stream};
+
+    use super::*;
+    use crate::client::testing::client_of;
+
+    /// In minutes, from boxes that take so many to begin their answer.
+    async fn time_to_download(minutes: [u64; 2]) -> u64 {
+        // The paused clock then takes small steps while a request is in a socket.
+        tokio::spawn(stream::repeat(Duration::from_millis(10)).for_each(sleep));
+        let fake_box = |minutes: u64| {
+            let rows = get(move || sleep(Duration::from_secs(60 * minutes)));
+            Router::new().route("/health", get(async || ())).route("/ready", get(async || ())).route("/rows", rows)
+        };
+        let (client, began) = (client_of(minutes.map(fake_box)).await, Instant::now());
+        client.download("/rows", &[("id", "a")]).await.unwrap();
+        began.elapsed().as_secs() / 60
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_download_comes_though_every_box_needs_minutes_to_begin_it() {
+        assert_eq!(time_to_download([10, 10]).await, 1 + 8 + 10);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_download_soon_leaves_a_box_that_is_stuck() {
+        for _ in 0..4 {
+            assert!(time_to_download([1_000, 0]).await <= 1);
         }
     }
 }
