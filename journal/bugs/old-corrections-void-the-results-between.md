@@ -8,6 +8,6 @@
 
 **Fix.** Only windows that have never expired lose their results (`input/src/coverage.rs`).
 
-**Test.** `corrections_on_both_sides_of_expired_receipts_void_no_result` in `crates/input/tests/rules/loads.rs`.
+**Test.** `corrections_on_both_sides_of_expired_receipts_void_no_result_and_leave_no_gap` in `crates/input/tests/rules/loads.rs`.
 
 **Cost.** An excused window that has expired stays final when later loads show it to be a gap.

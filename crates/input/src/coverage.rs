@@ -138,10 +138,7 @@ impl TableData {
         // Earlier ones were gaps already.
         let collected = self.first_receipt().unwrap_or(ALL_TIME.end)..ALL_TIME.end;
         for run in self.add_outages(found).within(collected) {
-            // An expired window's receipts are forgotten, and its result can never be run again.
-            for kept in self.never_expired_in(run.clone()).runs() {
-                self.lost_covers.get_or_insert_default().insert((self.table.created_at, kept.start), (kept.end, now));
-            }
+            self.lost_covers.get_or_insert_default().insert((self.table.created_at, run.start), (run.end, now));
             self.touch([run]);
         }
     }
@@ -185,8 +182,10 @@ impl TableData {
         })
     }
 
-    /// Gives those that are new.
-    fn add_outages(&mut self, mut found: Times) -> Times {
+    /// Gives those that are new. An expired window's receipts are forgotten, and its result can never be run again.
+    fn add_outages(&mut self, stretches: Times) -> Times {
+        let mut found = Times::default();
+        stretches.runs().for_each(|it| found.add(self.never_expired_in(it).runs()));
         let outages = self.coverage_mut().outages.get_or_insert_default();
         found.take_out(outages.runs());
         outages.add(found.runs());

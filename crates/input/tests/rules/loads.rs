@@ -510,7 +510,7 @@ fn a_result_of_an_excused_window_is_void_while_later_loads_make_it_a_gap() {
 }
 
 #[test]
-fn corrections_on_both_sides_of_expired_receipts_void_no_result() {
+fn corrections_on_both_sides_of_expired_receipts_void_no_result_and_leave_no_gap() {
     let mut state = after([0, 1, 2, 3, 4].map(|it| receipt_via(BOX, "@c", nth(it), &[])));
     let windows = [nth(2)].into();
     let reading = state.read(TABLE, &windows, &std::collections::BTreeSet::new(), 0).unwrap();
@@ -518,6 +518,7 @@ fn corrections_on_both_sides_of_expired_receipts_void_no_result() {
     assert!(state.window(TABLE, nth(2)).is_expired);
     apply(&mut state, [load(vec![loaded(1, &[1]), loaded(3, &[3])])]);
     assert!(!state.has_lost_cover(TABLE, &reading, &windows));
+    assert_eq!(state.gaps_of_loads(TABLE), []);
 }
 
 #[test]
