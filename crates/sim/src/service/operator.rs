@@ -266,7 +266,8 @@ impl Service<'_> {
         for (source, shortfall) in gaps.shortfalls.iter().flat_map(|it| &it.sources) {
             let lacks_only_names =
                 shortfall.unnamed_files > 0 && !shortfall.lacks_receipt && shortfall.awaited_files == 0;
-            if lacks_only_names && self.world.chance(0.2) {
+            if lacks_only_names {
+                self.world.history.count("operators: words for a file that a receipt left out");
                 self.declare_lost(source, false, window).await;
                 self.judge(self.audit());
             }
