@@ -25,4 +25,18 @@ In one more such day the median other box rose by 0.045 MB, which passes. The ma
 **Test.** `members_lapse_soon_and_all_gives_way_to_a_shortage` in `crates/node/src/archive/cache.rs`.
 
 **Open.** The run allows a voter 3 kB for each result and nothing for files, and its day is too short to reach their bound. So it fails wherever a window has more than about 15 files for each result.
-The limits are unchanged. To seal a window when it expires would leave 11 bytes a file, and was not tried. The run takes too long for CI, so no test there shows it.
+The limits are unchanged. `known_issue_the_files_of_an_expired_window_take_more_room_than_the_soak_allows_a_result` in `crates/input/tests/rules/room.rs` shows it.
+
+**Run again** at fa2c05c1, on 3 x 8 boxes with two faulty, 180 windows and every event, on a machine at a load of about 100. All 494 results were right, and every window ended whole.
+It failed twice: the log's peak rose from 2.20 to 2.88 MB, where 2.83 is allowed, and the median other box by 0.132 MB.
+
+Between two snapshots, 88 results added 262 kB. Of that, 206 kB were about 1,500 expired files, or 140 bytes each. Each has three digests, which do not compress.
+
+| Option, on paper | Why not |
+|---|---|
+| Keep less of each file | On 400 boxes the limit leaves about 10 bytes a file, which is less than one digest |
+| Forget files sooner | One that comes again would count among `later_rows` |
+| Seal a window when it expires | That leaves 11 bytes a file on a voter, and puts the rest on s + 1 disks. At s = 12 those would rise by about 0.25 MB, where 0.1 is allowed |
+
+The other boxes' rise is not explained. Heaptrack on two boxes for ten minutes showed no caller whose floor kept rising by over 0.1 kB a window, but for replies that are kept for a while.
+On one, the process's kept zstd context took 0.11 MB when it first compressed a message, after five minutes. That one step is over the limit. To make it at the start was not tried.

@@ -142,6 +142,18 @@ impl Service<'_> {
         self.world.premises[&node].set_clock_error(error_ms);
     }
 
+    /// Input is spared while its window waits for anything, so a fast clock has most to take when all is final.
+    pub(super) async fn put_the_leaders_clock_ahead(&self) {
+        const LOOK_FOR_OLD_INPUT: Duration = Duration::from_secs(6);
+        self.world.premises.values().for_each(|premises| premises.set_clock_error(0));
+        sleep(LOOK_FOR_OLD_INPUT).await;
+        if let Some(leader) = self.world.with_role(Role::Leader).pop() {
+            self.note(format_args!("the clock of {leader} jumps by three days"));
+            self.world.premises[&leader].set_clock_error(3 * DAY_MS);
+            sleep(LOOK_FOR_OLD_INPUT).await;
+        }
+    }
+
     /// The boxes that were struck for good are repaired, or switched off. Gives those that stay off.
     pub(super) async fn end_the_faults(&self) -> Vec<NodeId> {
         let (world, images) = (self.world, Images::new());

@@ -197,6 +197,9 @@ impl Service<'_> {
             self.settle(&living, &dead).await;
         }
         self.must("read every output", async || self.read_new_outputs().await).await;
+        if dead.is_empty() && !self.plot.wild_clocks.is_empty() && world.chance(0.3) {
+            self.put_the_leaders_clock_ahead().await;
+        }
     }
 
     async fn settle(&self, living: &[CollectorIndex], dead: &[NodeId]) {
