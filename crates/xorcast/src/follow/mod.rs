@@ -140,14 +140,19 @@ async fn open(args: &Args) -> Result<Box<dyn Sink>> {
 
 /// Ends only with `--once`, or with an error.
 async fn catch_up(client: &Client, args: &Args, sink: &mut dyn Sink, delivered: &mut u64) -> Result<()> {
-    let mut last_warning = None;
+    // The jobs whose rows it has stored, marked only for an unconfirmed table.
+    let (mut last_warning, mut doubted) = (None, std::collections::BTreeSet::new());
     loop {
         let mut saved = in_time(SINK_WAIT_MAX, sink.cursor()).await?;
         let mut place = Place::read(saved.as_deref(), &args.name)?;
         let is_from_start = place.cursor.is_none();
         let news = news(client, args, place.cursor.clone()).await?;
         let is_retry = news.is_empty();
-        let changes = if is_retry { place.owed.clone() } else { news };
+        let mut changes = if is_retry { place.owed.clone() } else { news };
+        // A cursor may have passed a revision that the copy never got, and the rows before that must keep their mark.
+        for change in changes.iter_mut().filter(|it| it.kind == ChangeKind::Current) {
+            change.of_confirmation &= doubted.remove(&change.job_id) || change.is_revision == Some(false);
+        }
         let fetches = stream::iter(changes).map(|change| Delivery::fetch(client, change, is_from_start));
         let mut deliveries = fetches.buffered(FETCHES_AT_ONCE_MAX);
         while let Some(delivery) = deliveries.try_next().await? {
@@ -161,6 +166,10 @@ async fn catch_up(client: &Client, args: &Args, sink: &mut dyn Sink, delivered: 
                 break;
             }
             saved = Some(next);
+            let Change { kind, of_confirmation, job_id, .. } = &delivery.change;
+            if *kind == ChangeKind::Outdated && *of_confirmation && delivery.parquet().is_some() {
+                doubted.insert(job_id.clone());
+            }
             *delivered += u64::from(delivery.parquet().is_some());
         }
         if let Some(warning) = place.warning().filter(|it| Some(it) != last_warning.as_ref()) {

@@ -16,8 +16,8 @@ fn is_provisional_in(site: &Site, folder: &str) -> bool {
     reader.build().unwrap().next().unwrap().unwrap()["provisional"].as_boolean().value(0)
 }
 
-#[test]
-fn a_copy_is_provisional_until_the_confirmation_even_if_its_result_then_expires() {
+/// Whether a copy is provisional in the end, if it hears of the confirmation only once the result has expired.
+fn stays_provisional(is_revised: bool) -> bool {
     let site = Site::new();
     site.write("t.sql", "CREATE TABLE t (v BIGINT)");
     site.write("sum.sql", "SELECT sum(v) AS v FROM t");
@@ -30,6 +30,13 @@ fn a_copy_is_provisional_until_the_confirmation_even_if_its_result_then_expires(
     site.ok(&format!("ingest --cluster old --node n000 --table t --window {WINDOW} --receipt receipt.txt a.csv"));
     site.ok(&format!("{set} old"));
     site.ok("schedule result --cluster old --name s --wait 60 --output out.csv");
+    if is_revised {
+        site.ok(&format!("schedule backfill --cluster old --name s --from {WINDOW} --to 2026-03-01T00:15Z"));
+        eventually("it has run again", || {
+            site.ok("schedule result --cluster old --name s --output out.csv --report report.json");
+            site.read("report.json").contains(&format!("s@{WINDOW}.2"))
+        });
+    }
     site.ok("backup --cluster old --to backup --plain --with-input");
     site.ok("cluster down --cluster old");
 
@@ -43,5 +50,16 @@ fn a_copy_is_provisional_until_the_confirmation_even_if_its_result_then_expires(
     site.ok(&format!("{set} c --keep 3600"));
     let fetch = format!("schedule result --cluster c --name s --window {WINDOW} --output out.csv");
     eventually("it has expired", || !site.command(&fetch).output().unwrap().status.success());
-    assert!(!is_provisional_in(&site, "late"));
+    is_provisional_in(&site, "late")
+}
+
+#[test]
+fn a_copy_is_provisional_until_the_confirmation_even_if_its_result_then_expires() {
+    assert!(!stays_provisional(false));
+}
+
+/// It cannot tell that its rows are those of that revision.
+#[test]
+fn known_issue_a_restarted_follower_keeps_the_mark_of_a_revision_that_has_expired_since() {
+    assert!(stays_provisional(true));
 }
