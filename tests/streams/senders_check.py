@@ -439,6 +439,17 @@ class Loads(unittest.TestCase):
         psql(insert, "SET xorcast.request_id = 'r1'", copy, copy)
         self.assertEqual(totals("typed"), "44,39.000")
 
+    def test_a_request_is_known_by_its_cells_as_they_were_sent(self) -> None:
+        """0.8.0 did not drop the spaces that a header shows to be padding."""
+        create_plain("padded")
+        row = f"a, {iso(START)}, 1\n"
+        for header in ["meter,ts,kw", "meter, ts, kw"]:
+            with connect() as db:
+                db.execute("SET xorcast.request_id = 'night'")
+                with db.cursor().copy("COPY padded FROM STDIN CSV HEADER") as copy:
+                    copy.write(f"{header}\n{row}")
+        self.assertEqual(totals("padded"), "1,1.000")
+
     def test_a_transaction_counts_at_its_end(self) -> None:
         create_plain("batches")
         when, insert = (

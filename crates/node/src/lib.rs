@@ -57,7 +57,7 @@ mod write_off;
 
 pub use audit::Change;
 pub use error::{Error, ErrorKind, Result};
-pub use load_rows::{Batch, PIECE_BYTES};
+pub use load_rows::{Batch, PIECE_BYTES, Sent};
 pub use node::{Clock, Node, Parts, check_data_folder};
 pub use output::OutputFile;
 pub use policy::{DesignKind, Policy};

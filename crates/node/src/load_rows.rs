@@ -34,6 +34,21 @@ struct Statement {
     bytes: usize,
 }
 
+/// Digests a statement's columns and cells as they were sent. The log knows a request by that, so it must never change.
+pub struct Sent(Context);
+
+impl Sent {
+    pub fn new(columns: &[String]) -> Self {
+        let mut sent = Self(Context::new(&SHA256));
+        sent.add(&cbor::encode(&columns));
+        sent
+    }
+
+    pub fn add(&mut self, cells: &[u8]) {
+        self.0.update(cells);
+    }
+}
+
 /// What names a request's files.
 #[derive(Clone, Copy)]
 enum Naming {
@@ -63,7 +78,7 @@ impl Node {
     }
 
     /// The good rows are kept for [`Self::load_rows`].
-    pub async fn read_cells(&self, table: &TableInfo, cells: Cells) -> Result<(Vec<Batch>, Refusals)> {
+    pub async fn read_cells(&self, table: &TableInfo, cells: Cells, sent: Sent) -> Result<(Vec<Batch>, Refusals)> {
         let (engine, definition, scratch) = (self.engine.clone(), table.definition.clone(), self.scratch.clone());
         // A long statement is one piece of work, which must hold up neither a schedule nor fresh readings.
         let cpu =
@@ -72,10 +87,7 @@ impl Node {
             let mut rows = Vec::new();
             let mut keep = |piece| Ok(scratch.keep(piece).map(|it| rows.push(it))?);
             let bad = engine.read_cells(&definition, &cells, &mut keep)?;
-            let mut sent = Context::new(&SHA256);
-            sent.update(&cbor::encode(&cells.columns));
-            cells.pieces.iter().try_for_each(|piece| piece.read_all().map(|it| sent.update(&it)))?;
-            let sent = Digest::of(sent.finish().as_ref());
+            let sent = Digest::of(sent.0.finish().as_ref());
             let bytes = cells.pieces.iter().map(Blob::len).sum();
             let mut statement = Some(Statement { refused_rows: bad.rows, digest: sent, bytes });
             Ok((rows.into_iter().map(|rows| Batch { rows, statement: statement.take() }).collect(), bad))

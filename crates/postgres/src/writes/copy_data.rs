@@ -48,23 +48,31 @@ impl Cutter {
         Self { is_csv, delimiter, null, line: Vec::new(), is_escaped: false, has_ended: false, is_padded, lines }
     }
 
-    /// Gives each whole line's cells, each ended by a zero byte, and their number. NULL is an empty cell.
-    pub fn push(&mut self, data: &[u8], mut row: impl FnMut(&[u8], usize) -> Result<(), String>) -> Result<(), String> {
-        let mut cells = Vec::new();
+    /// Gives each whole line's cells, each ended by a zero byte, and their number. NULL is an empty cell. They come
+    /// without their padding, and then with it.
+    pub fn push(
+        &mut self,
+        data: &[u8],
+        mut row: impl FnMut([&[u8]; 2], usize) -> Result<(), String>,
+    ) -> Result<(), String> {
+        let (mut cells, mut padded) = (Vec::new(), Vec::new());
         for &byte in data {
             if byte == b'\n' && !self.is_escaped {
                 let line = self.line.strip_suffix(b"\r").unwrap_or(&self.line);
                 let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
                 self.has_ended |= line == b"\\.";
                 if !self.has_ended {
-                    self.is_padded.get_or_insert_with(|| {
+                    let is_padded = *self.is_padded.get_or_insert_with(|| {
                         let names = line.split(|&byte| byte == self.delimiter);
                         names.clone().filter(|name| name.trim_ascii() != *name).count() * 2 >= names.count()
                     });
-                    let (count, last_cell) = self.cut(line, &mut cells)?;
+                    let (count, last_cell) = self.cut(line, is_padded, &mut cells)?;
                     self.lines.check(line, &cells, count)?;
                     self.lines.note_last_cell(&line[last_cell..]);
-                    row(&cells, count)?;
+                    if is_padded {
+                        self.cut(line, false, &mut padded)?;
+                    }
+                    row([&cells, if is_padded { &padded } else { &cells }], count)?;
                 }
                 self.line.clear();
             } else if self.line.len() < LINE_BYTES_MAX {
@@ -81,14 +89,14 @@ impl Cutter {
         Ok(())
     }
 
-    pub fn finish(&mut self, row: impl FnMut(&[u8], usize) -> Result<(), String>) -> Result<(), String> {
+    pub fn finish(&mut self, row: impl FnMut([&[u8]; 2], usize) -> Result<(), String>) -> Result<(), String> {
         match &self.line[..] {
             _ if self.has_ended => Ok(()),
             [] | b"\\." => Ok(()),
             _ if self.is_escaped => Err("a quote is never closed, or the data ends in a backslash".into()),
             [.., b'\r'] => self.push(b"\n", row),
             line => {
-                let (_, last_cell) = self.cut(line, &mut Vec::new())?;
+                let (_, last_cell) = self.cut(line, false, &mut Vec::new())?;
                 self.lines.check_open_end(&line[last_cell..], &self.null)?;
                 self.push(b"\n", row)
             }
@@ -96,7 +104,7 @@ impl Cutter {
     }
 
     /// Gives the number of cells, and where the last one starts.
-    fn cut(&self, line: &[u8], cells: &mut Vec<u8>) -> Result<(usize, usize), String> {
+    fn cut(&self, line: &[u8], trims: bool, cells: &mut Vec<u8>) -> Result<(usize, usize), String> {
         cells.clear();
         let (mut at, mut count, mut last_cell) = (0, 0, 0);
         let is_blank = |byte: &&u8| **byte == b' ' && **byte != self.delimiter;
@@ -131,7 +139,7 @@ impl Cutter {
                 }
             }
             let mut cell = &line[start..at];
-            if self.is_padded == Some(true) {
+            if trims {
                 let (before, bare) = (cell.len() - cell.trim_ascii_start().len(), cell.trim_ascii());
                 cells.truncate(cells.len() - (cell.len() - before - bare.len()));
                 cells.drain(first..first + before);
@@ -183,7 +191,7 @@ mod tests {
             Table::parse(&format!("CREATE TABLE r (ts TIMESTAMP, note VARCHAR, kw INTEGER) {options}")).unwrap();
         let lines = Lines::new(&table.info(), &["ts", "note", "kw"].map(String::from), &layout).unwrap();
         let (mut cutter, mut all) = (Cutter::new(&layout, lines), String::new());
-        let mut row = |cells: &[u8], count| {
+        let mut row = |[cells, _]: [&[u8]; 2], count| {
             all += &format!("{}{count}", String::from_utf8_lossy(cells).replace('\0', "|"));
             Ok(())
         };

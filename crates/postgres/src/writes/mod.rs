@@ -19,7 +19,7 @@ use pgwire::messages::copy::{CopyData, CopyDone, CopyFail};
 use xorcast_model::engine::{Column, TableInfo};
 use xorcast_model::writes::Cells;
 use xorcast_node::http::Role;
-use xorcast_node::{Batch, PIECE_BYTES};
+use xorcast_node::{Batch, PIECE_BYTES, Sent};
 
 use self::copy_data::Cutter;
 pub use self::copy_data::Layout;
@@ -52,6 +52,7 @@ struct Rows {
     cells: Cells,
     /// The next piece of those.
     piece: Vec<u8>,
+    sent: Sent,
     count: u64,
 }
 
@@ -107,7 +108,7 @@ impl Session {
         let columns = Vec::from_iter(columns.into_iter().map(|it| it.name));
         let mut cells = Cells { columns, pieces: Vec::new(), has_sql_numbers: !is_file };
         let doubts = doubts::settle(&mut table, &mut cells, self.scopes.lock().now.values)?;
-        Ok(Rows { table, doubts, cells, piece: Vec::new(), count: 0 })
+        Ok(Rows { table, doubts, sent: Sent::new(&cells.columns), cells, piece: Vec::new(), count: 0 })
     }
 
     /// A parameter has the type of its column.
@@ -156,7 +157,7 @@ impl Session {
         let mut rows = self.begin_rows(&target, false).await?;
         for line in lines {
             let cells = String::from_iter(line.iter().flat_map(|cell| [cell.text(), "\0"]));
-            rows.add(cells.as_bytes(), line.len()).map_err(|it| rows.refuse(it))?;
+            rows.add([cells.as_bytes(); 2], line.len()).map_err(|it| rows.refuse(it))?;
         }
         let (count, notices) = self.end_rows(rows).await?;
         Ok((Response::Execution(Tag::new("INSERT").with_oid(0).with_rows(count)), notices))
@@ -182,8 +183,8 @@ impl Session {
     /// Gives how many will count, and notices.
     async fn end_rows(&self, mut rows: Rows) -> PgWireResult<(usize, Vec<String>)> {
         self.keep_piece(&mut rows, true).await?;
-        let Rows { table, cells, count, .. } = rows;
-        let (good, bad) = self.server.node.read_cells(&table, cells).await.map_err(refusal)?;
+        let Rows { table, cells, sent, count, .. } = rows;
+        let (good, bad) = self.server.node.read_cells(&table, cells, sent).await.map_err(refusal)?;
         if !table.intake.allows(bad.rows, count) || (good.is_empty() && bad.rows > 0) {
             return Err(error(code::INVALID_VALUE, &bad.reasons[0]));
         }
@@ -229,12 +230,13 @@ fn check_size(batches: usize, bytes: usize) -> PgWireResult<()> {
 }
 
 impl Rows {
-    fn add(&mut self, cells: &[u8], width: usize) -> Result<(), String> {
+    fn add(&mut self, [cells, as_sent]: [&[u8]; 2], width: usize) -> Result<(), String> {
         if width != self.cells.columns.len() {
             return Err(format!("it has {width} values for {} columns", self.cells.columns.len()));
         }
         self.doubts.check(cells)?;
         self.piece.extend_from_slice(cells);
+        self.sent.add(as_sent);
         self.count += 1;
         Ok(())
     }
@@ -267,12 +269,12 @@ impl Copying {
     /// `None` is the end.
     fn cut(&mut self, data: Option<&[u8]>) -> PgWireResult<()> {
         let Self { rows, cutter, awaits_header, must_header_match, remarks, .. } = self;
-        let row = |cells: &[u8], width| {
+        let row = |[cells, as_sent]: [&[u8]; 2], width| {
             if std::mem::take(awaits_header) {
                 rows.check_header(cells, *must_header_match)
             } else {
                 remarks.iter().try_for_each(|it| it.check(cells))?;
-                rows.add(cells, width)
+                rows.add([cells, as_sent], width)
             }
         };
         let outcome = match data {
