@@ -51,9 +51,8 @@ pub fn read(
     let stored = StoredColumns::of(table, &reader)?;
     let (mut writer, mut rows) = (ChunkWriter::sorting(stored.schema.clone(), sort_bytes_max), 0);
     let mut row_digest = RowDigest::of(table);
-    for batch in &mut reader {
-        let batch = canonical(batch?)?;
-        row_digest.iter_mut().for_each(|it| it.add(&batch));
+    while let Some(batch) = reader.next() {
+        let batch = digested(batch?, &mut reader, &mut row_digest)?;
         rows += batch.num_rows() as u64;
         if let Some(column) = table.time_column() {
             let times = batch.column(column).as_primitive::<TimestampMicrosecondType>();
@@ -104,8 +103,7 @@ pub fn read_by_window(
         }
         let Some(batch) = batch else { break };
         let pass_over = |window: Window| *passed_over.entry(window.start_unix_s).or_default() += 1;
-        let batch = canonical(batch?)?;
-        row_digest.iter_mut().for_each(|it| it.add(&batch));
+        let batch = digested(batch?, &mut reader, &mut row_digest)?;
         for (window, rows) in split(batch, column, window_of, &wanted, pass_over)? {
             let count = rows.num_rows() as u64;
             let Some(window) = window else {
@@ -157,6 +155,15 @@ pub fn export(table: &Table, chunks: &[Bytes]) -> Result<Bytes> {
     }
     file.extend(writer.finish()?);
     Ok(file.into())
+}
+
+/// The reader's last batch, as it is stored.
+fn digested(batch: RecordBatch, reader: &mut Reader, digest: &mut Option<RowDigest>) -> Result<RecordBatch> {
+    let batch = canonical(batch)?;
+    if let Some(digest) = digest {
+        digest.add(reader.with_nans().map(canonical).transpose()?.as_ref().unwrap_or(&batch));
+    }
+    Ok(batch)
 }
 
 fn canonical(batch: RecordBatch) -> Result<RecordBatch> {
@@ -217,6 +224,22 @@ mod tests {
             xorcast_table::write_csv_rows(&batch.unwrap(), &mut rows).unwrap();
         }
         String::from_utf8(rows).unwrap()
+    }
+
+    #[test]
+    fn a_nan_is_stored_as_null_and_digested_as_it_was_before_that() {
+        let table = Table::parse("CREATE TABLE t (kw DOUBLE)").unwrap();
+        let (file, mut chunks) = (tempfile::NamedTempFile::new().unwrap(), Vec::new());
+        std::fs::write(&file, "kw\n1.5\nNaN\n").unwrap();
+        let mut keep = |chunk| {
+            chunks.push(chunk);
+            Ok(())
+        };
+        let read = read(&table, &file.path().into(), "a.csv", SORT_BYTES_MAX, &mut keep, &mut |_| ()).unwrap();
+        assert_eq!(read_chunk(&table.schema(), &chunks[0], &[0]).unwrap().column(0).null_count(), 1);
+        let (mut digest, values) = (RowDigest::default(), arrow::array::Float64Array::from(vec![1.5, f64::NAN]));
+        digest.add(&RecordBatch::try_new(table.schema(), vec![std::sync::Arc::new(values)]).unwrap());
+        assert_eq!(read.row_digest, digest.finish());
     }
 
     #[test]

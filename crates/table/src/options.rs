@@ -69,6 +69,8 @@ pub(crate) struct Options {
     pub minds_only_times: bool,
     /// See [`xorcast_model::writes::Write::ignores_unknown_fields`]. No table declares it.
     pub ignores_unknown_fields: bool,
+    /// The columns whose NaNs stay for [`crate::Reader::with_nans`]. No table declares it.
+    pub keeps_nans_in: Vec<String>,
     pub is_lookup: bool,
     pub time_column: Option<String>,
     /// `None` is [`DEFAULT_WINDOW_S`].

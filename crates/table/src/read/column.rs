@@ -90,18 +90,27 @@ impl From<ArrayRef> for Converted {
     }
 }
 
+/// `None` if it has none.
+fn nans(array: &ArrayRef) -> Option<BooleanArray> {
+    let is_nan = match array.data_type() {
+        DataType::Float32 => BooleanArray::from_unary(array.as_primitive::<Float32Type>(), f32::is_nan),
+        DataType::Float64 => BooleanArray::from_unary(array.as_primitive::<Float64Type>(), f64::is_nan),
+        _ => return None,
+    };
+    (is_nan.true_count() > 0).then_some(is_nan)
+}
+
+pub fn nans_as_null(array: &ArrayRef) -> ArrayRef {
+    nans(array).map_or_else(|| array.clone(), |is_nan| nullif(array, &is_nan).expect("the lengths are equal"))
+}
+
 impl Converted {
     /// A NaN is a sensor's word that it has no value. It is read as NULL, so that no count takes it for a reading.
-    pub fn without_nans(self, field: &Field) -> Result<Self, BadCell> {
-        let is_nan = match self.array.data_type() {
-            DataType::Float32 => BooleanArray::from_unary(self.array.as_primitive::<Float32Type>(), f32::is_nan),
-            DataType::Float64 => BooleanArray::from_unary(self.array.as_primitive::<Float64Type>(), f64::is_nan),
-            _ => return Ok(self),
-        };
-        match is_nan.true_count() {
-            0 => Ok(self),
-            _ if field.is_nullable() => Ok(nullif(&self.array, &is_nan).expect("the lengths are equal").into()),
-            _ => {
+    pub fn without_nans(self, field: &Field, options: &Options) -> Result<Self, BadCell> {
+        match nans(&self.array).filter(|_| !options.keeps_nans_in.contains(field.name())) {
+            None => Ok(self),
+            Some(_) if field.is_nullable() => Ok(nans_as_null(&self.array).into()),
+            Some(is_nan) => {
                 let row = is_nan.iter().position(|it| it == Some(true)).unwrap_or(0);
                 Err(BadCell { row, problem: format!("NaN is read as NULL: {MISSING}") })
             }
@@ -133,7 +142,7 @@ impl<'a> Column<'a> {
     pub fn convert(&self) -> Result<Converted, BadCell> {
         match self.field.data_type() {
             DataType::Timestamp(..) => Ok(Converted { labels: self.labels(self.cells)?, ..self.by_type()? }),
-            kind if kind.is_floating() => self.by_type()?.without_nans(self.field),
+            kind if kind.is_floating() => self.by_type()?.without_nans(self.field, self.options),
             _ => self.by_type(),
         }
     }

@@ -69,6 +69,9 @@ pub struct Reader {
     allowance: Option<IntakeRules>,
     good_rows: u64,
     unpacked: Unpacked,
+    /// Its source leaves NaNs in.
+    hides_nans: bool,
+    with_nans: Option<RecordBatch>,
 }
 
 impl Reader {
@@ -86,6 +89,11 @@ impl Reader {
     /// See [`engine::FileRead::unpacked`]. It is known at the end.
     pub fn unpacked(&self) -> Option<Digest> {
         self.unpacked.get().copied()
+    }
+
+    /// The last batch before its NaNs became NULL, in a table that minds equal files. 0.8.0 knew its rows so.
+    pub fn with_nans(&mut self) -> Option<RecordBatch> {
+        self.with_nans.take()
     }
 
     pub fn take_bad_rows(&mut self) -> BadRows {
@@ -124,7 +132,12 @@ impl Table {
     pub fn read(&self, path: impl Into<CheckedPath>, name: &str) -> engine::Result<Reader> {
         let (path, unpacked) = (path.into(), Unpacked::default());
         let hashed = Some(unpacked.clone());
-        let mut source = outcome_of(open_hashing(self, &path, name, hashed), &path, name)?;
+        let (mut own, schema) = (self.clone(), self.schema());
+        let floats = schema.fields().iter().filter(|it| it.data_type().is_floating() && it.is_nullable());
+        own.options.keeps_nans_in = floats.filter(|_| self.minds_equal_files()).map(|it| it.name().clone()).collect();
+        let mut source = outcome_of(open_hashing(&own, &path, name, hashed), &path, name)?;
+        let hides_nans =
+            !own.options.keeps_nans_in.is_empty() && !matches!(&source, Source::Parquet(it) if it.is_stored);
         if let Some(spring_ends) = source.spring_ends() {
             let (table, path, name) = (self.clone(), path.clone(), name.to_owned());
             spring_ends.look_ahead_with(move || {
@@ -153,6 +166,8 @@ impl Table {
             allowance,
             good_rows: 0,
             unpacked,
+            hides_nans,
+            with_nans: None,
         })
     }
 
@@ -228,7 +243,15 @@ impl Iterator for Reader {
                 return Some(Err(EngineError::Invalid(too_many_bad_rows(&reason, bad, all))));
             }
         }
-        batch.transpose()
+        let hide_nans = |batch: RecordBatch| {
+            if !self.hides_nans {
+                return batch;
+            }
+            let (schema, columns) = (batch.schema(), batch.columns().iter().map(column::nans_as_null).collect());
+            self.with_nans = Some(batch);
+            RecordBatch::try_new(schema, columns).expect("only columns that take NULL have kept a NaN")
+        };
+        Some(batch.transpose()?.map(hide_nans))
     }
 }
 

@@ -46,7 +46,7 @@ pub struct ParquetFile {
     /// The file's columns that are read, in its order.
     columns: Vec<(usize, Storage)>,
     /// The file is an export of this table's stored rows.
-    is_stored: bool,
+    pub is_stored: bool,
     /// Impala writes its local time into INT96, where Spark and Hive write UTC. Their readers go by the writer's name too.
     is_int96_local: bool,
     rows_read: usize,

@@ -34,7 +34,7 @@ pub struct Target<'a> {
 impl Target<'_> {
     pub fn convert(&self, array: &ArrayRef) -> Result<Converted, BadCell> {
         let converted = self.by_type(array)?;
-        if self.is_stored { Ok(converted) } else { converted.without_nans(self.field) }
+        if self.is_stored { Ok(converted) } else { converted.without_nans(self.field, self.options) }
     }
 
     fn by_type(&self, array: &ArrayRef) -> Result<Converted, BadCell> {
