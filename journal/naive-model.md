@@ -70,3 +70,5 @@ a key hid the copies of a withdrawn file, and a recovery lost a key. The promise
 | 100,000 histories with the rules of version 3, at 309325c2 | Six failed, none in the promise check, and all were the twin's. It took a write-off for a withdrawal (90457, 44745), and a new reading of a file for none (63621). It did not know that a job is outdated when the file that it left out comes into doubt (79799, 80105), or that a recovery may give a named source any of its boxes (96218). The last now ends early |
 | 100,000 new histories from 74000000, at 8264d2a8 | 25 failed, none in the promise check, and none of as many with `--rows` and `--loads`. Ten were the twin's: an archive stays one in a table that is made again, a keep from before a flaw kept nothing short, a late write-off covers only what its sender saw, and a left-out file may come again after a recovery. Three showed two bugs in the state, which are mended: a recovery withdrew a file that was only written off, and a left-out file was subtracted from a later table. Twelve are open, as `known_issue_...` tests. In eleven the state is warier than the twin. In 74012145 the order in which boxes hand in a key and a withdrawal decides whether a copy is in doubt |
 | 100,000 new histories from 130000000, after the fixes of short refills, twins and empty windows | Five failed, none in the promise check, and none of 30,000 each with `--rows` and `--loads`. They were not traced, nor tried on the code before. In 130009583 and 130070089 a source that was stopped and then withdrawn from is not owed after a recovery, where the model owes it. In 130049864 a recovery recalls a withdrawal that the model does not. In 130048482 and 130032195 the state calls a refilled window expired again |
+| Those five, traced | All were the model's. A file that goes whole goes under every name, a stopped source is not owed again for its withdrawal, and an operator's word on a window ends with a partial receipt. A job that read a push is again held to be void if its copy is on a segment that it left out, until the table is dropped |
+| 100,000 new histories, 40,000 from 140000000 and 60,000 from 141000000 | Ten failed, none in the promise check, and all fail on the code before too. Four are results that a write-off outdates though they are whole. Six were only read. In 141033102 a source that was withdrawn from, stopped and withdrawn from again is not owed after a recovery, probably by the order of the two cautions. In 141010290 a job that leaves out a file finds its input expired, after a recovery has lost its table's drop |

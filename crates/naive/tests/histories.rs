@@ -139,3 +139,11 @@ fn a_partial_receipt_ends_an_operators_word_that_a_window_is_refilled() {
 fn a_result_of_no_rows_holds_no_withdrawn_file() {
     assert_eq!(failures([92_004_933]), [None]);
 }
+
+/// Which side is wrong has not been settled.
+#[test]
+fn known_issue_the_state_and_the_model_disagree_on_these_histories() {
+    let seeds = [141_026_837, 141_015_429, 141_033_102, 141_039_926, 141_010_290, 141_020_833];
+    let kinds = [Kind::Answer, Kind::Rows, Kind::Wholeness, Kind::Wholeness, Kind::Pin, Kind::Current];
+    assert_eq!(failures(seeds), kinds.map(Some));
+}
