@@ -18,3 +18,4 @@ With one of six real disks frozen, a load of 40 files took 81 s, or 62 s on the 
 **Not chosen.** The box could judge the request by whether its work moves. But that also waits for the client's bytes, for turns and for the disk, which show no move. And a handler that is dropped removes its upload, so it would hang before it answered.
 
 **Left.** A token that cannot write gets no trial, so its query keeps the limit of 15 minutes. A pool that hangs beside a sound disk still holds a load.
+A tester froze a disk within a second of its trial. The local client then loaded through other boxes, but its thread that made the link kept it from exiting.

@@ -16,7 +16,7 @@ pub(crate) struct Recollection {
     life: u32,
     seen: BTreeMap<Topic, Seen>,
     /// The leader may have told these to a former receiver at this address, whose farewell can end them at any time.
-    /// None is `seen` until it was read as lacking.
+    /// None is `seen` until it was read as lacking, or a time without a cut has let that farewell through.
     inherited: BTreeSet<Topic>,
     /// When there last was a cut. A new sender may follow on one.
     cut_unix_ms: Option<i64>,
@@ -52,9 +52,10 @@ impl Recollection {
             self.seen.entry(topic.clone()).or_insert(Seen { since: it.since, version: it.since, has_gone: false });
         }
         let present = BTreeMap::from_iter(firing.iter().map(|it| (it.topic.clone(), it.version)));
-        self.inherited.retain(|it| !self.seen.contains_key(it) && (present.contains_key(it) || !is_read(it)));
         self.note_cut(view);
         let is_cut_recent = self.cut_unix_ms.is_some_and(|it| (0..HAND_IN_MS).contains(&(view.unix_ms - it)));
+        let is_there = |it: &Topic| present.contains_key(it) || !is_read(it);
+        self.inherited.retain(|it| is_cut_recent && !self.seen.contains_key(it) && is_there(it));
         // No other box knows better whether the grid is stale.
         let is_leaders = |it: &Topic| view.place.island.is_none() && it.subject == Subject::Stale(None);
         let has_gone = |it: &Topic| is_read(it) && !present.contains_key(it) && !is_leaders(it);

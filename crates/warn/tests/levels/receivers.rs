@@ -162,3 +162,18 @@ fn a_warning_that_has_gone_is_sent_again_once_every_island_can_have_handed_in_it
     assert_eq!(after(5, Place::default(), true), 0, "the cut has just ended");
     assert_eq!(after(7, Place::default(), true), 1);
 }
+
+#[test]
+fn a_warning_from_before_its_receiver_was_set_again_is_not_repeated_in_a_later_cut() {
+    let (mut judge, mut receiver) = (judge_at(Place::default(), 1, [Load::Over; 3]), Receiver::default());
+    receiver.visit(&judge, &mut Sender::new("former".into()));
+    let mut heir = Sender::default();
+    for (index, place) in [(2, Place::default()), (4, Place::default()), (5, without(SegmentId(2)))] {
+        judge.0.place = place;
+        judge.look(index, Some(finding(index, 1, [Load::Short; 3])));
+        receiver.visit(&judge, &mut heir);
+    }
+    receiver.held.clear();
+    receiver.visit(&judge, &mut heir);
+    assert_eq!(receiver.firing(&topic(KEYS[0])), 0, "the island has cleared it");
+}
