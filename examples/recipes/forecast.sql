@@ -79,19 +79,18 @@ bridged AS (
          arg_max(kw, abs(kw) + upper_kw - kw) OVER near AS near_kw, arg_max(upper_kw, abs(kw) + upper_kw - kw) OVER near AS near_upper_kw
   FROM bounded WINDOW near AS (PARTITION BY feeder_id ORDER BY n ROWS BETWEEN 2 PRECEDING AND 2 FOLLOWING)),
 -- A meter that was switched to a feeder, and has fallen silent, is missed on the one that the list names. It cannot draw more
--- than the least that has been silent there since, which is nothing once that feeder has left the list.
+-- than the least that has been silent there since.
 silences_and_switches AS (
   -- One read of the history gives both. A row without `other` has a level of the feeder's own silent_kw.
   SELECT coalesce(nullif(other, ''), feeder_id) AS listed_on, CASE WHEN other <> '' THEN feeder_id END AS switched_to,
-         CASE WHEN other = '' THEN ceil(silent_kw) END AS silent_kw, max(n) AS last_n, bool_or(is_present) AS is_present
-  FROM (SELECT feeder_id, silent_kw, epoch(window_start)::BIGINT // 900 AS n, window_start = window_start() AS is_present,
+         CASE WHEN other = '' THEN ceil(silent_kw) END AS silent_kw, max(n) AS last_n
+  FROM (SELECT feeder_id, silent_kw, epoch(window_start)::BIGINT // 900 AS n,
                unnest(string_split(coalesce(chr(9) || switched_from, ''), chr(9))) AS other
         FROM results.quarters)
   GROUP BY 1, 2, 3),
 unheard AS (
-  SELECT switched_to AS feeder_id, sum(CASE WHEN is_listed THEN coalesce(least_since, newest) ELSE 0 END) AS silent_kw
+  SELECT switched_to AS feeder_id, sum(coalesce(least_since, newest)) AS silent_kw
   FROM (SELECT switched_to, arg_max(silent_kw, last_n) OVER (PARTITION BY listed_on) AS newest,
-               bool_or(is_present) OVER (PARTITION BY listed_on) AS is_listed,
                min(silent_kw) OVER (PARTITION BY listed_on ORDER BY last_n DESC RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS least_since
         FROM silences_and_switches)
   WHERE switched_to IS NOT NULL GROUP BY 1),
@@ -103,10 +102,14 @@ gone AS (
                max(max(due) FILTER (WHERE window_start = window_start())) OVER (PARTITION BY feeder_id) AS due_now
         FROM results.quarters WHERE guests IS NOT NULL OR window_start = window_start() GROUP BY feeder_id, rtrim(guests, '?'))
   WHERE NOT is_heard AND due >= coalesce(due_now, 0) GROUP BY 1),
-usual_drops AS (SELECT feeder_id, quantile_disc(dropped_kw, 0.5) AS usual_dropped_kw FROM results.quarters GROUP BY 1)
+-- Nor more than is silent on the whole grid now, which still tells when the listed feeder has been renamed or retired.
+lacking AS (
+  SELECT feeder_id, quantile_disc(dropped_kw, 0.5) AS usual_dropped_kw,
+         sum(max(ceil(silent_kw)) FILTER (WHERE window_start = window_start())) OVER () AS grid_silent_kw
+  FROM results.quarters GROUP BY 1)
 SELECT feeder_id, TIMESTAMP '1970-01-01' + n * INTERVAL '15 minutes' AS for_time,
        round(CASE WHEN is_bridged THEN near_kw ELSE kw END, 3) AS kw,
        round(CASE WHEN is_bridged THEN near_upper_kw ELSE upper_kw END, 3) AS upper_kw,
-       CASE WHEN gone_kw IS NOT NULL THEN least(gone_kw, silent_kw) END AS switched_kw, usual_dropped_kw
-FROM bridged LEFT JOIN unheard USING (feeder_id) LEFT JOIN gone USING (feeder_id) LEFT JOIN usual_drops USING (feeder_id)
+       CASE WHEN gone_kw IS NOT NULL THEN least(gone_kw, silent_kw, grid_silent_kw) END AS switched_kw, usual_dropped_kw
+FROM bridged LEFT JOIN unheard USING (feeder_id) LEFT JOIN gone USING (feeder_id) LEFT JOIN lacking USING (feeder_id)
 ORDER BY 1, 2

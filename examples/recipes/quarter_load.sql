@@ -18,19 +18,24 @@ heard AS (
   SELECT *, sum(readings) FILTER (WHERE is_listed) OVER own AS on_any_feeder,
          (max(last_s) FILTER (WHERE is_listed) OVER own - min(first_s) FILTER (WHERE is_listed) OVER own) / epoch(INTERVAL '15 minutes') AS span,
          max(feeder_id) FILTER (WHERE peak_kw IS NOT NULL) OVER own AS listed_on, max(peak_kw) OVER own AS listed_kw,
-         1 - sum(readings) FILTER (WHERE is_listed) OVER own / nullif(readings_due, 0) AS lacks
+         1 - sum(readings) FILTER (WHERE is_listed) OVER own / nullif(readings_due, 0) AS lacks,
+         -- A meter is on a feeder until its first reading on the next, or the window's end.
+         coalesce(lead(first_s) OVER (PARTITION BY meter_id ORDER BY is_listed, first_s NULLS LAST),
+                  first_s - first_s % epoch(INTERVAL '15 minutes') + epoch(INTERVAL '15 minutes')) AS left_s
   FROM (SELECT *, feeder_id IN (SELECT feeder_id FROM meters) AS is_listed FROM entries) WINDOW own AS (PARTITION BY meter_id)),
 -- A meter may drop half of its readings, but not one end of the window, as it does behind a late collector.
 judged AS (
   SELECT *, readings > 0 AND listed_on <> feeder_id AS is_guest,
          on_any_feeder > 0 AND 2 * on_any_feeder >= readings_due AND (1 - span) * readings_due <= greatest(2.5, 0.1 * readings_due) AS is_whole,
          -- Readings that lack at an end, or beyond a tenth, may be late. The meter may have drawn its peak meanwhile.
-         -- Half of a reading's time may be jitter.
-         greatest(0, lacks - 0.1, CASE WHEN ends * readings_due < 0.5 THEN least(lacks, ends) ELSE ends END) AS late_share
-  FROM (SELECT *, 1 - span - 1 / nullif(readings_due, 0) AS ends FROM heard)),
+         -- Half of a reading's time may be jitter. One that came back to a feeder has an unknown time on each, so all of it is in doubt.
+         greatest(0, lacks - 0.1, CASE WHEN came_back THEN 1 WHEN ends * readings_due < 0.5 THEN least(lacks, ends) ELSE ends END) AS late_share,
+         CASE WHEN came_back THEN readings ELSE left_s - first_s END AS weight
+  FROM (SELECT *, 1 - span - 1 / nullif(readings_due, 0) AS ends,
+               bool_or(is_listed AND last_s > left_s) OVER (PARTITION BY meter_id) AS came_back FROM heard)),
 shared AS (
   -- A meter that is switched within the window counts on each feeder for its time there.
-  SELECT *, CASE WHEN is_listed THEN mean_kw * (readings / nullif(on_any_feeder, 0)) ELSE mean_kw END AS kw,
+  SELECT *, CASE WHEN is_listed THEN mean_kw * (weight / nullif(sum(weight) FILTER (WHERE is_listed) OVER own, 0)) ELSE mean_kw END AS kw,
          max(late_share) OVER own > 0 AS is_late,
          max(CASE WHEN is_whole THEN late_share ELSE 1 END) FILTER (WHERE peak_kw IS NOT NULL) OVER own AS unheard_share,
          max(greatest(0, lacks - late_share)) FILTER (WHERE is_whole) OVER own AS dropped_share

@@ -6,8 +6,10 @@
 
 **Cause.** A meter's mean on each feeder counted there for the whole quarter.
 
-**Fix.** Each counts by its share of the meter's readings.
+**Fix.** Each counts for the time until the meter's first reading on the next feeder. A meter that comes back within the quarter is allowed for at its peak on both.
 
-**Test.** `a_meter_that_is_switched_in_mid_quarter_counts_on_each_feeder_for_its_time_there` in `crates/query/tests/recipes.rs`.
+**Attempts that failed.** Weighing by the number of readings brought a false all-clear, which a tester found: 12 readings in the last sixth, after a switch, cleared a feeder that drew 117 of 100 kW. Timing each reading with `lead` is exact, but took a tenth more processor time.
+
+**Test.** `a_meter_that_is_switched_in_mid_quarter_counts_on_each_feeder_for_its_time_there` and `a_switched_meters_time_on_a_feeder_does_not_depend_on_how_often_it_reports` in `crates/query/tests/recipes.rs`.
 
 **Cost.** A load that is switched late in a quarter may raise its new feeder's warning only in the next.

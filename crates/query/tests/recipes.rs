@@ -704,6 +704,50 @@ fn a_switch_from_a_feeder_that_has_left_the_list_is_no_longer_allowed_for() {
     assert_eq!([chain_over(&usual, &last[..2]), chain_over(&usual, &last)], ["", "False"]);
 }
 
+/// `is_over` of F1, whose guest from F2 falls silent. Then F2 leaves the list, which gets the meters `listed`.
+fn after_the_guests_feeder_left(listed: &str, heard: &[&str]) -> String {
+    let (before, own) = ("own,F1,1,60\nswitched,F2,1,90\n", "10:15:00,own,F1,0,40");
+    let last = [
+        quarter_load(before, &[own, "10:15:00,switched,F1,0,2"]),
+        quarter_load(before, &[own]),
+        quarter_load(&format!("own,F1,1,60\n{listed}"), &[&[own], heard].concat()),
+    ];
+    chain_over(&quarter_load(before, &[own, "10:15:00,switched,F2,0,2"]), &last)
+}
+
+#[test]
+fn a_silent_guest_is_missed_though_its_listed_feeder_is_renamed() {
+    assert_eq!(after_the_guests_feeder_left("switched,F3,1,90\n", &[]), "");
+}
+
+#[test]
+fn known_issue_a_guest_from_a_retired_feeder_is_missed_while_other_meters_are_silent() {
+    assert_eq!(after_the_guests_feeder_left("switched,F3,1,90\ndead,F4,1,90\n", &["10:15:00,switched,F3,0,2"]), "");
+}
+
+/// The results of `quarters` for a meter of 90 kW with readings in these minutes, beside one of 45 kW on F1.
+fn with_a_switch(listed_on: &str, on_f1: &[u32], on_f2: &[u32]) -> Vec<String> {
+    let row = |feeder: &str, minute: &u32| format!("10:{minute}:00,M,{feeder},0,90");
+    let rows = Vec::from_iter(on_f1.iter().map(|it| row("F1", it)).chain(on_f2.iter().map(|it| row("F2", it))));
+    let rows = Vec::from_iter(rows.iter().map(String::as_str).chain(["10:15:00,own,F1,0,45"]));
+    quarter_load(&format!("M,{listed_on},3,90\nown,F1,1,45\nother,F2,1,1\n"), &rows)
+}
+
+#[test]
+fn a_switched_meters_time_on_a_feeder_does_not_depend_on_how_often_it_reports() {
+    let loads = with_a_switch("F1", &[15, 20], &[25, 26, 27, 28, 29]);
+    assert_eq!(Vec::from_iter(loads.iter().map(|it| it.split(',').nth(1).unwrap())), ["105.0", "30.0"]);
+}
+
+#[test]
+fn a_meter_that_comes_back_within_a_quarter_is_allowed_for_on_both_feeders() {
+    for listed_on in ["F1", "F2"] {
+        let usual = with_a_switch(listed_on, &[], &[15, 20, 25]);
+        let last = [with_a_switch(listed_on, &[17, 22], &[15, 16, 28, 29]), usual.clone()];
+        assert_eq!([chain_over(&usual, &last[..1]), chain_over(&usual, &last)], ["", "False"], "{listed_on}");
+    }
+}
+
 #[test]
 fn a_meter_whose_readings_name_a_misspelt_feeder_is_missed_on_its_own() {
     let (meters, own) = ("own,F1,1,60\nlarge,F1,1,90\n", "10:15:00,own,F1,0,40");
