@@ -9,3 +9,5 @@
 **Not mended.** The upgrade's steps now say to load such a table again with those cells empty. The same bytes would make no new version.
 
 **Tried.** A step above each scan of a lookup table that makes a NaN NULL. The tester's script held with it. But stored input must give the results that it gave, and `stored_input_gives_the_same_results_from_whole_chunks_and_from_shards` failed, since its lookup table has NaNs. So it was taken out. A new version without them, made when an upgrade is finalized, would keep both.
+
+**Test.** `known_issue_a_nan_that_a_lookup_table_has_stored_compares_as_a_number` in `crates/query/tests/stored_nans.rs`.
