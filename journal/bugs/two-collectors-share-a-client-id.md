@@ -7,10 +7,11 @@
 **Cause.** A collector took any session of its ID for its own.
 
 **Fix.** A folder notes the ID with which it has connected. If the broker has a session under a given ID that the folder has not used, the collector stops before it subscribes or acknowledges, so the broker sends all again to the other. It does not try that ID again until an operator takes the session over.
+At first a try without an answer excused that, since it may have made the session. A second tester had a forwarder close that try, and 35 of 69 rows were final. So it no longer does.
 
-**Test.** `test_a_session_that_another_collector_made_is_left_to_it` in `tests/streams/ways_in_check.py`.
+**Test.** `test_a_session_that_another_collector_made_is_left_to_it` and the next, in `tests/streams/ways_in_check.py`.
 
-**Cost.** A collector with a given ID that has lost its folder needs one rename.
+**Cost.** A collector with a given ID that has lost its folder, whose first try made a session and got no answer, or that goes back to an earlier ID, needs one rename.
 
 **Weighed.** Adding the folder's random ID to the given one locks a collector out of a broker that admits clients by their IDs. Refusing `--broker-keeps-all` beside a given ID would stop sound collectors at their upgrade. A message of a foreign topic is no proof, since some brokers rewrite topics.
 

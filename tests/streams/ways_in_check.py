@@ -87,6 +87,11 @@ class Broker:
         return greeting
 
     def greet(self, has_session: bool) -> bytes:
+        greeting = self.hear_greeting()
+        self.peer.sendall(bytes([0x20, 2, has_session, 0]))
+        return greeting
+
+    def hear_greeting(self) -> bytes:
         # The collector first knocks with an empty connection.
         while True:
             self.peer = self.test.enterContext(self.server.accept()[0])
@@ -94,9 +99,7 @@ class Broker:
             if self.peer.recv(1, socket.MSG_PEEK):
                 break
         self.reader = self.test.enterContext(self.peer.makefile("rb"))
-        greeting = self.receive(1)
-        self.peer.sendall(bytes([0x20, 2, has_session, 0]))
-        return greeting
+        return self.receive(1)
 
     def send(
         self, text: str, topic: str = "m/1", is_retained: bool = False, number: int = 1
@@ -390,6 +393,17 @@ class Collector(unittest.TestCase):
         second.start_collector()
         second.accept(has_session=True)
         second.publish(reading("b"))
+
+    def test_a_try_without_an_answer_makes_no_given_ids_session_ones_own(self) -> None:
+        broker = Broker(self, "shared", 5, "@three")
+        self.addCleanup(shutil.rmtree, broker.folder.parent)
+        broker.query = "?client_id=same"
+        broker.start_collector()
+        broker.hear_greeting()
+        broker.start_collector()
+        broker.greet(has_session=True)
+        self.assertEqual(broker.reader.read(1), b"")
+        self.assertEqual(broker.exit_code(), 2)
 
     def test_a_users_name_may_have_an_at_sign(self) -> None:
         broker = Broker(self, "named")

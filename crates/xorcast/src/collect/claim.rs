@@ -39,7 +39,7 @@ impl Claim {
 
     fn refusal(&self, folder: &Folder) -> Error {
         bad_input(format!(
-            "--mqtt: the broker has a session of client_id {:?} that this collector did not make, and two would take each \
+            "--mqtt: the broker has a session of client_id {:?} that may be another collector's, and two would take each \
              other's messages. Leave client_id out, or give each its own. If no other will ever use it, take it over: rename \
              {} to {CLAIMED_FILE}",
             self.id,

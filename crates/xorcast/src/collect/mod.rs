@@ -280,8 +280,7 @@ impl Collector {
         let noted = self.on_disk(|folder| folder.read(SESSION_FILE)).await?;
         let session = noted.and_then(|it| serde_json::from_str(&it).ok()).unwrap_or_else(Session::unknown);
         let (claim, is_new) = (self.claim.clone(), session == Session::default());
-        // An unanswered try may have made that session.
-        self.on_disk(move |folder| claim.stake(folder, is_session_present && !was_unanswered, is_new)).await?;
+        self.on_disk(move |folder| claim.stake(folder, is_session_present, is_new)).await?;
         let report = if is_new { Folder::report_beginning } else { Folder::report_return };
         self.on_disk(report).await?;
         // If the broker had lost the session, that try has made an empty one, which it now calls present.

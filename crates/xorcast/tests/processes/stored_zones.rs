@@ -146,3 +146,12 @@ fn a_stored_time_that_is_made_of_dates_is_read_in_an_instants_zone() {
     zones.set("mixed", next, "csv");
     assert_eq!(zones.ask(&format!("SELECT {tests} FROM results.mixed")), "True,True");
 }
+
+#[test]
+fn known_issue_a_column_that_is_made_of_dates_goes_by_utc_in_a_function() {
+    let (zones, midnight) = (Zones::new(), "time_bucket(INTERVAL '1 day', t, 'Europe/Paris')");
+    let (next, rows) = ("t::DATE + INTERVAL '1 day'", format!("r WHERE ts >= '{}'", zones.first));
+    let test = |value: &str| format!("SELECT coalesce({value}, {midnight}) = {midnight}");
+    assert_eq!(zones.ask(&format!("{} FROM {rows}", test(next))), "True");
+    assert_eq!(zones.ask(&format!("{} FROM (SELECT t, {next} AS v FROM {rows})", test("v"))), "False");
+}
