@@ -69,3 +69,30 @@ Since those runs, a late file waits for a box to keep word of it, a client tries
 7. Where does a window's time go now, with the leader struck and with segments starved?
 8. Does a storm on field links still give its results in time? The last one ran before waits ended by motion.
 9. Do the push and the job by hand still take under a minute, with one leader?
+
+These ran at 01068ab4, on other machines again, with the same input and every answer right. The limit is counted as [before](starved-segments.md#the-answer). Three figures say when half of the segments had finished, when 90% had, and when the last had.
+
+| Seconds from the close, with 60 faults | Window 1 | 2: leader struck | 3: two starved |
+|---|---|---|---|
+| **Final result at a client** | **8.0** | **8.0** | **11.3** |
+| The limit; times that | 2.7; 3.0 | 2.7; 2.9 | 2.8; 4.1 |
+| Last files overheard | 1.3, 2.8, 4.4 | 1.3, 2.2, 4.9 | 1.3, 2.3, 6.7 |
+| Acknowledged | 4.8, 4.9, 5.1 | 4.2, 4.3, 5.7 | 1.7, 2.3, 7.6 |
+| Pin; half have their order | 4.9; 5.6 | 5.5; 5.9 | 6.6; 6.8 |
+| Reduced | 6.0, 6.3, 7.0 | 6.5, 6.9, 7.2 | 7.1, 7.4, 10.4 |
+| Length of the output | 0.41 | 0.42 | 0.60 |
+| Up to the 90%: a usual machine is idle | 58% | 63% | 70% |
+| A mean box computes, of one core; is on disk | 5%; 2% | 4%; 2% | 4%; 1% |
+| A usual segment sends | 38% | 35% | 33% |
+| Air: a usual segment; the busiest | 2.6; 3.7 | 2.5; 3.4 | 2.7; 4.1 |
+| Stolen from the machine with the last files | 50% | 55% | 28%, and starved |
+| The last crew's segment | 50 | 53 | That starved one |
+
+Each window had one job, no leader changed without a fault, all boxes used up to 647 CPU-seconds, and the largest had 431 MiB.
+
+- **The third is the worst window of 0.9.0, and the aim of 5.2 s is still missed in all.** Its starved segment was on a machine that also lost 28%. It reduced twice, and the second time took it until 10.4 s.
+- In the first, a usual segment waited 3.5 s for its listing, where it had waited 0.5 to 1.2. The leader's machine had lost 49%, and its main thread waited 3.7 s for a core while it ran for 1.5. The second began with that leader too.
+- Three windows on other machines cannot show whether the code has become slower. Its processor time and its air are as before.
+
+The push took 43 s, where it had taken 28 to 30, and all but three machines ended at 36 or 37 s. Why was not looked into: the machines differ, and each client now has its box's disk tried.
+The job by hand took 32 s, or 48 with the plain shuffle. There was one leader throughout, and the largest box had 408 MiB.
