@@ -14,6 +14,11 @@ use crate::Node;
 
 type Segments = BTreeSet<SegmentId>;
 
+/// A segment that has added nothing for so many windows is no longer catching up.
+const PAUSE_WINDOWS_MAX: i64 = 2;
+/// One that is further behind does not count as feeding.
+const BEHIND_WINDOWS_MAX: i64 = 1_000;
+
 /// How the judge's box hears the segments.
 pub(super) struct Hearing {
     /// No box of these is up.
@@ -30,7 +35,7 @@ pub(super) struct Cuts<'a> {
     /// As in [`xorcast_warn::Chain`].
     pub unread: Segments,
     pub partly_read: Segments,
-    /// A segment that feeds the results has returned.
+    /// A segment that feeds the results has returned, or is catching up.
     pub has_just_ended: bool,
 }
 
@@ -56,8 +61,9 @@ impl<'a> Cuts<'a> {
     }
 
     /// Notes the segments that a job could not read, and says whether readings that it lacks may merely be late. Those of a
-    /// box or a sound segment that has delivered nothing in this window or the last are not.
-    pub fn note(&mut self, job: &Job, own: &Range<Window>, has_later_rows: bool) -> bool {
+    /// box or a sound segment that has delivered nothing in this window or the last are not. `has_readings` is false if its
+    /// tables are forecasts on which no count rests.
+    pub fn note(&mut self, job: &Job, own: &Range<Window>, has_later_rows: bool, has_readings: bool) -> bool {
         let (input, gaps, Hearing { dark, poor, returned }) = (self.state.input(), &job.pin.gaps, self.hearing);
         let before = window_after(own.start, own.start.start_unix_s - own.end.start_unix_s)..own.start;
         let lacking = BTreeSet::from_iter(lacking_boxes(self.state, job));
@@ -68,15 +74,18 @@ impl<'a> Cuts<'a> {
             let owing = &BTreeSet::from_iter(named.filter_map(|it| it.1.via)) & &lacking;
             let feeding = feeding_segments(self.state, self.grid, table, own);
             let (heard, heard_earlier) = (self.segments(&now), self.segments(&earlier));
-            let shaky = &(poor | returned) & &feeding;
+            let metered = if has_readings { feeding.clone() } else { Segments::new() };
+            let unheard = if has_later_rows { metered.clone() } else { &metered - &heard };
+            let returned = &(returned & &feeding) | &self.catching_up(job, table, own, unheard);
+            let shaky = &(poor & &feeding) | &returned;
             // The log shows the files that have come since the job began, too.
             let sure = if has_later_rows { &self.segments(&(&now - &lacking)) - &shaky } else { heard.clone() };
             let read = &sure & &heard_earlier;
-            let cut = &(dark & &feeding) | &(&(&shaky | &self.segments(&owing)) - &read);
+            let cut = &(dark & &metered) | &(&(&shaky | &self.segments(&owing)) - &read);
             is_late |= !shaky.is_empty()
                 || !(&heard_earlier & &feeding).is_subset(&heard)
                 || !lacking.is_disjoint(&(&now | &earlier));
-            self.has_just_ended |= !returned.is_disjoint(&feeding);
+            self.has_just_ended |= !returned.is_empty();
             let is_partly_read = |it: &&_| heard.contains(it) && feeding.contains(it) && !gaps.left_out.contains(it);
             self.partly_read.extend(cut.iter().filter(is_partly_read));
             self.unread.extend(cut);
@@ -85,6 +94,32 @@ impl<'a> Cuts<'a> {
         }
         self.unread.extend(self.segments(&unnamed).difference(&read_of_any).chain(&gaps.left_out));
         is_late
+    }
+
+    /// Those of the segments whose newest earlier window has changed lately, and after it first ran. A sender replays the
+    /// oldest first. The last window of a stream that has moved away stays as it is.
+    fn catching_up(&self, job: &Job, table: &str, own: &Range<Window>, mut sought: Segments) -> Segments {
+        let (input, mut found) = (self.state.input(), Segments::new());
+        let Some((name, _)) = job.slot().filter(|_| self.grid.segments().len() > 1) else { return found };
+        let start = |back: i64| window_after(own.start, back * (own.start.start_unix_s - own.end.start_unix_s));
+        let began = |back| self.state.revisions(name, start(back)).last().map(|it| it.pin.position);
+        for back in 1..=BEHIND_WINDOWS_MAX {
+            if sought.is_empty() {
+                break;
+            }
+            let span = start(back)..start(back - 1);
+            let newest = &self.segments(&input.boxes_with_files(table, span.clone())) & &sought;
+            if newest.is_empty() {
+                continue;
+            }
+            sought = &sought - &newest;
+            let lately = (0..=back.min(PAUSE_WINDOWS_MAX)).filter_map(began).min().unwrap_or(job.pin.position);
+            let windows = self.state.windows_read(table, &[].into(), Some(&span));
+            if windows.into_iter().any(|it| input.window(table, it).changed_at > lately) {
+                found.extend(newest);
+            }
+        }
+        found
     }
 
     fn segments(&self, boxes: &BTreeSet<NodeId>) -> Segments {

@@ -11,6 +11,7 @@ use xorcast_warn::{Input, Link, LinkKind, Read, Record, Statement, Statements, T
 use super::backlog::Backlog;
 use super::cuts::{Cuts, Hearing};
 use super::ground::{Draft, Ground, Grounds};
+use super::statements::chain;
 use crate::{Error, Result};
 
 struct Clerk<'a> {
@@ -103,8 +104,9 @@ impl Clerk<'_> {
             format!("reads table {table:?}, which may have lost changes: repeat them, and run `xorcast confirm --table {table}`")
         });
         if is_newest {
+            let has_readings = pin.forecasts.is_none() || self.bears_on_a_count(name);
             let is_late = !pin.reads.is_empty()
-                && (self.cuts.note(&job, &own, since.later_rows > 0)
+                && (self.cuts.note(&job, &own, since.later_rows > 0, has_readings)
                     || self.owing(&job).any(|it| it.2.is_none())
                     || pin.gaps.leaves_out_files()
                     || !pin.gaps.sourceless.is_empty());
@@ -120,6 +122,13 @@ impl Clerk<'_> {
             reads,
             ..Record::default()
         })
+    }
+
+    /// Whether a schedule counts by the key, or lies below one that does.
+    fn bears_on_a_count(&self, name: &str) -> bool {
+        let all = self.state.ranked_schedules();
+        let mut counting = all.iter().filter(|it| self.statements.of(&it.name).is_some_and(Statement::counts_by_key));
+        counting.any(|of| chain(of, &all).iter().any(|it| it.name == name))
     }
 
     fn unconfirmed_table(&self, job: &Job) -> Option<String> {

@@ -41,6 +41,12 @@ impl Sites {
         self.send(index, self.near, [&[9], FINE], &format!("{ONE_SOURCE} --receipt receipt"));
     }
 
+    /// The same source has only the near meter, which reads this.
+    fn stream_near(&self, index: i64, meter: Meters) {
+        self.room.write_receipt(&self.room.readings(index, self.near, [meter, FINE]));
+        self.send(index, self.near, [meter, FINE], &format!("{ONE_SOURCE} --receipt receipt"));
+    }
+
     fn alert(&self, load: &str, options: &str) {
         self.room.set("load", load, &format!("{COUNTED} {options}"));
         self.room.alert(OVER_LOAD, "--max-missing 0.5");
@@ -114,4 +120,57 @@ fn a_cut_is_seen_after_its_segments_files_were_written_off() {
         sites.stream(index, false);
         sites.room.expect(index, HELD);
     }
+}
+
+#[test]
+fn a_segment_that_replays_its_backlog_holds_a_key_until_it_stops() {
+    let sites = Sites::new();
+    sites.stream(0, true);
+    sites.alert(LOAD, "");
+    for index in 1..=4 {
+        sites.stream_near(index, &[11]);
+        sites.room.expect(index, &[("a", "")]);
+    }
+    for (index, replayed, firing) in [(5, Some(1), HELD), (6, Some(2), HELD), (7, None, HELD), (8, None, &[])] {
+        if let Some(earlier) = replayed {
+            sites.send(earlier, sites.far, [&[9], &[]], ONE_SOURCE);
+        }
+        sites.stream(index, false);
+        sites.room.expect(index, firing);
+    }
+}
+
+/// The far box has delivered only weather, and vouched for these later windows. It goes dark, and a is relieved.
+fn lose_the_weather_box(vouched_for: &[i64], firing: &[(&str, &str)]) {
+    let sites = Sites::new();
+    let (room, far) = (&sites.room, sites.far);
+    room.site.write("t.sql", "CREATE TABLE weather (ts TIMESTAMP, temp BIGINT) WITH (sources = 'announced')");
+    room.site.ok("table create --cluster c --schema t.sql");
+    room.site.write("w.csv", &format!("ts,temp\n{},0\n", room.time(0)));
+    room.write_receipt("w.csv");
+    let options = format!("--window {} {ONE_SOURCE} --receipt receipt", room.window(0));
+    room.site.ok(&format!("ingest --cluster c --node n00{far} --table weather {options} w.csv"));
+    room.site.write("receipt", "none\n");
+    for &index in vouched_for {
+        let options = format!("--window {} {ONE_SOURCE} --receipt receipt", room.window(index));
+        room.site.ok(&format!("ingest --cluster c --node n00{far} --table weather {options}"));
+    }
+    sites.stream_near(0, &[11]);
+    room.set("load", LOAD, COUNTED);
+    let sql = "SELECT feeder, kw + (SELECT count(temp) FROM weather) > 10 AS is_over FROM results.load";
+    room.alert(sql, "--max-missing 0.5 --lookback 0 --lookahead 900 --forecasts --handles-gaps weather");
+    room.expect(0, &[("a", "")]);
+    sites.strike_far("isolate");
+    sites.stream_near(1, &[1]);
+    room.expect(1, firing);
+}
+
+#[test]
+fn a_dark_segment_that_only_delivered_forecasts_holds_no_key() {
+    lose_the_weather_box(&[1, 2], &[]);
+}
+
+#[test]
+fn known_issue_a_dark_segment_that_owes_forecasts_holds_a_key() {
+    lose_the_weather_box(&[], &[("a", "out of reach")]);
 }
