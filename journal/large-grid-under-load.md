@@ -96,3 +96,13 @@ Each window had one job, no leader changed without a fault, all boxes used up to
 
 The push took 43 s, where it had taken 28 to 30, and all but three machines ended at 36 or 37 s. Why was not looked into: the machines differ, and each client now has its box's disk tried.
 The job by hand took 32 s, or 48 with the plain shuffle. There was one leader throughout, and the largest box had 408 MiB.
+
+**The storm missed its target in both windows,** where [the last one](starved-segments.md#the-answer) had met it. It had input of a new seed, and other guests took up to 53% of a machine, against 30% then.
+
+| Seconds from the close | Before | The storm's first window | Its second | After |
+|---|---|---|---|---|
+| A result with all spared segments | 7.6 | **None in its slot** | **47** | 9.9 |
+| Jobs | 1 | 4 | 3 | 1 |
+| Live figures | 16.6 | 11.6 | None with all | 15.6 |
+
+Every answer was right. On an island live figures took up to 8.7 s, all was final 42 s after the storm, and no leader changed without a fault. [The bug's file](bugs/sound-segments-left-out-in-a-storm.md) has what the leader's log showed.
