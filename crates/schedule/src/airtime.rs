@@ -30,8 +30,8 @@ pub(crate) fn is_free<J: Deref<Target = Job>>(is_final: bool, earlier: impl Iter
     is_final && earlier.filter(|job| is_final_result(job)).nth(FREE_FINAL_RESULTS - 1).is_none()
 }
 
-/// Whether a provisional rerun with these gaps may start without room, given its window's earlier jobs, newest first. It is paid
-/// for all the same. One dead box would otherwise make every late one wait, and with it the warnings that it holds.
+/// Whether a provisional rerun with these gaps may start without room, given its window's earlier jobs, newest first. One dead
+/// box would otherwise make every late one wait, and with it the warnings that it holds.
 pub(crate) fn may_overdraw<'a>(gaps: &'a Gaps, earlier: impl Iterator<Item = &'a Job>) -> bool {
     let results = earlier.filter(|job| job.output().is_some()).map(|job| &job.pin.gaps);
     let lacking = Vec::from_iter([gaps].into_iter().chain(results).map(|it| it.missing_boxes.len()));
@@ -54,8 +54,13 @@ pub(crate) fn has_room(state: &State, now_unix_ms: i64) -> bool {
         let old_from_unix_ms =
             window.close_unix_ms(schedules.get(name)?.window_s.saturating_mul(1 + RECENT_WINDOWS as u32));
         let is_old = window <= *last_old.get(name)? && job.submitted.unix_ms >= old_from_unix_ms;
-        let mut earlier = state.revisions(name, window).filter(|it| it.pin.position < job.pin.position).peekable();
-        Some(is_old && earlier.peek().is_some() && !is_free(!job.lacks_input(), earlier))
+        let earlier = state.revisions(name, window).filter(|it| it.pin.position < job.pin.position);
+        let earlier = Vec::from_iter(is_old.then_some(earlier).into_iter().flatten());
+        let earlier_jobs = || earlier.iter().map(|it| -> &Job { it });
+        // These need no room, so they could leave a debt that holds all others back for minutes.
+        let is_own_time = job.pin.range.as_ref().is_none_or(|it| it.start >= window);
+        let is_overdraft = || is_own_time && may_overdraw(&job.pin.gaps, earlier_jobs());
+        Some(!earlier.is_empty() && !is_free(!job.lacks_input(), earlier_jobs()) && !is_overdraft())
     };
     let scheduled = state.latest_jobs().take(JOBS_COUNTED_MAX).filter(|job| job.schedule.is_some());
     let lately = scheduled.take_while(|job| job.submitted.unix_ms > now_unix_ms.saturating_sub(MEMORY_MS));

@@ -147,6 +147,24 @@ async fn a_late_box_is_taken_in_beside_a_dead_one_though_other_reruns_have_spent
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_late_box_that_was_taken_in_holds_no_other_rerun_back() {
+    let site = Site::small().await;
+    let set_cost = |s| site.cpus.iter().for_each(|cpu| cpu.set_simulated_costs(Duration::ZERO, Duration::from_secs(s)));
+    for index in -4..0 {
+        site.deliver(0..if index == -3 { 3 } else { 4 }, index).await;
+    }
+    site.schedule(-4).await;
+    site.job(-4, "", 60).await;
+    set_cost(50);
+    site.deliver(3..4, -3).await;
+    let filled = site.job(-3, ".2", 900).await;
+    assert!(filled.ended_unix_ms.unwrap() - filled.submitted_unix_ms > 90_000);
+    set_cost(0);
+    ingest(&site.nodes[0], window(-4), "late", &[(7, 1)]).await.unwrap();
+    site.job(-4, ".2", 300).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_window_whose_last_job_was_held_up_is_corrected_in_its_turn() {
     let site = Site::small().await;
     let set_cost = |s| site.cpus.iter().for_each(|cpu| cpu.set_simulated_costs(Duration::ZERO, Duration::from_secs(s)));
